@@ -7,13 +7,12 @@ import pytest
 from cluster import Cluster
 from mock_validators import FAULTY_INDEX, has_backlog_count, start_mock
 from polling import poll_until, wait_for_value
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 BATCH_COUNT = 65_537
 
 
 @pytest.mark.extended("takes over two minutes")
-@mark_known_bug(402)
 def test_bug_402_overlong_lane_does_not_halt_finality():
     with Cluster(interval_ms=1000) as cluster:
         cluster.start_network()

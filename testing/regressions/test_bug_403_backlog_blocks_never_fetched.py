@@ -7,7 +7,7 @@ import pytest
 from cluster import Cluster
 from isolation import call_in_subprocess
 from polling import wait_for_value
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 # The backlog of a halt of 133 s at 15,000 transfers/s.
 TRANSFER_COUNT, RATE = 2_000_000, 100_000
@@ -33,7 +33,6 @@ def detect_recovery():
 
 
 @pytest.mark.extended("needs namespaces, several cores and gigabytes of memory")
-@mark_known_bug(403)
 def test_bug_403_full_blocks_are_fetched_over_a_slow_link():
     has_recovered = call_in_subprocess(detect_recovery, has_namespaces=True)
     with check_regression():

@@ -5,7 +5,7 @@ import pytest
 from cluster import Cluster
 from cluster_operations import wrap_tree_executor
 from polling import poll_until, wait_for_value
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 WRAPPER_SOURCE = """
 import struct, subprocess, sys, time
@@ -25,7 +25,6 @@ while len(header := sys.stdin.buffer.read(9)) == 9:
 
 
 @pytest.mark.extended("takes about three minutes")
-@mark_known_bug(404)
 def test_bug_404_backlog_settles_with_a_slow_executor():
     with Cluster("--custody-keys=1", account_count=10_000, interval_ms=1000) as cluster:
         wrap_tree_executor(cluster, WRAPPER_SOURCE)

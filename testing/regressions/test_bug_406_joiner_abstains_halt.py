@@ -2,12 +2,11 @@
 
 from cluster import Cluster
 from polling import wait_for_value
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 JOINER = 4
 
 
-@mark_known_bug(406)
 def test_bug_406_added_validator_does_not_halt_finality():
     with Cluster(interval_ms=1000) as cluster:
         cluster.start_network()

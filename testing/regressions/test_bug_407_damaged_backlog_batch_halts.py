@@ -6,10 +6,9 @@ from cluster import Cluster
 from cluster_clients import open_account, submit_transactions
 from polling import poll_until, wait_for_value
 from process_faults import flip_bit
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 
-@mark_known_bug(407)
 def test_bug_407_damaged_backlog_batch_is_repaired():
     with Cluster() as cluster:
         cluster.start_network()

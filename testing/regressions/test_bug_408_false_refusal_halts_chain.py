@@ -9,13 +9,12 @@ import pytest
 from cluster import Cluster
 from polling import poll_until, wait_for_value
 from process_faults import SECTOR_BYTES
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 SECTORS_PER_BURST, MAX_DURATION_S = 20, 75
 
 
 @pytest.mark.extended("can take over two minutes")
-@mark_known_bug(408)
 def test_bug_408_repaired_checkpoint_damage_does_not_halt_finality():
     with Cluster(account_count=200_000, interval_ms=50) as cluster:
         # With a slow scrub, only the blocks' checks find the damage.

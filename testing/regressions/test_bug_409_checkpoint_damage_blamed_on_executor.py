@@ -9,7 +9,7 @@ from pathlib import Path
 from cluster import Cluster
 from polling import wait_for_value
 from process_faults import flip_bit
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 
 def kill_executor(node_process_id, name):
@@ -21,7 +21,6 @@ def kill_executor(node_process_id, name):
     raise RuntimeError(f"the node runs no executor {name}")
 
 
-@mark_known_bug(409)
 def test_bug_409_validator_votes_after_importing_a_damaged_checkpoint():
     with Cluster(account_count=100_000) as cluster:
         cluster.start_network()

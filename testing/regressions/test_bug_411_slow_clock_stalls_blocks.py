@@ -6,7 +6,7 @@ import pytest
 
 from cluster import Cluster
 from process_faults import build_clock_environment
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 OFFSET_S = 6
 
@@ -17,7 +17,6 @@ def list_validators(cluster, name):
 
 
 @pytest.mark.extended("runs 24 validators for up to three minutes")
-@mark_known_bug(411)
 def test_bug_411_slow_clock_delays_blocks_only_by_its_offset():
     with Cluster(validator_count=24, interval_ms=1000) as cluster:
         slow_index, offset_path = list_validators(cluster, "tree")[0], cluster.directory / "clock-offset"

@@ -8,11 +8,10 @@ import pytest
 from cluster import Cluster
 from cluster_operations import list_evidence, rejoin_until_progress, wait_for_round
 from polling import wait_for_value
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 
 @pytest.mark.extended("can take over two minutes")
-@mark_known_bug(416)
 def test_bug_416_rejoined_validator_is_not_convicted():
     with Cluster(interval_ms=500) as cluster:
         cluster.start_network()
@@ -26,6 +25,7 @@ def test_bug_416_rejoined_validator_is_not_convicted():
             cluster.kill_processes(0, 3)
             shutil.rmtree(cluster.get_data_directory(0))
             cluster.start_nodes(0, 1, 2)
+            wait_for_value(lambda: cluster.get_height(1))
             if not cluster.poll_for_blocks(1, 5, 8):
                 rejoin_until_progress(cluster, [0])
             cluster.wait_for_blocks(1, 5)

@@ -7,7 +7,7 @@ import pytest
 
 from cluster import Cluster
 from cluster_operations import list_evidence, rejoin_until_progress, wait_for_round
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 
 def cause_locked_block_halt(cluster):
@@ -33,15 +33,15 @@ def cause_locked_block_halt(cluster):
 
 
 @pytest.mark.extended("needs idle cores, because the copies must fit between two blocks")
-@mark_known_bug(417)
 def test_bug_417_locked_block_procedure_convicts_no_proposer():
     with Cluster(interval_ms=2000) as cluster:
         cluster.start_network()
         cause_locked_block_halt(cluster)
+        height = cluster.get_height() + 1
         cluster.stop_processes(*cluster.indexes)
         for index in range(3):
-            for name in ("signing", "disputed-block", "proposals", "lost-proposals"):
-                (cluster.get_data_directory(index) / name).unlink(missing_ok=True)
+            directory = cluster.get_data_directory(index)
+            cluster.run_command(f"node abandon-block --genesis=genesis.json --data-dir={directory} --height={height}")
         cluster.start_nodes(0, 1, 2)
         rejoin_until_progress(cluster, range(3))
         cluster.wait_for_blocks(0, 1)

@@ -1,10 +1,9 @@
 """With `min_implementations` 2 and the 7% validator down, a clean restart of another must not halt the chain."""
 
 from cluster import Cluster
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 
-@mark_known_bug(419)
 def test_bug_419_restart_does_not_wait_for_an_absent_validator():
     with Cluster() as cluster:
         cluster.start_network()

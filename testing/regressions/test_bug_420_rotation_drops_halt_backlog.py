@@ -9,7 +9,7 @@ from cluster_clients import open_account, submit_transactions
 from cluster_operations import prepare_rotation
 from isolation import start_call
 from polling import wait_for_value
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 ENTRY_INDEX = 3
 SUBMIT_ROTATION = "membership submit rotation.json --config=nodes/0/node.toml"
@@ -20,7 +20,6 @@ def count_pending(cluster, transactions):
 
 
 @pytest.mark.extended("needs gigabytes of memory")
-@mark_known_bug(420)
 def test_bug_420_rotation_in_a_halt_keeps_the_backlog():
     with Cluster(interval_ms=1000) as cluster:
         # A full block must execute within a round on a small machine.
@@ -46,7 +45,6 @@ def test_bug_420_rotation_in_a_halt_keeps_the_backlog():
             assert cluster.get_balance(1) - balance >= pending_count
 
 
-@mark_known_bug(420)
 def test_bug_420_rotation_under_load_keeps_pending_transfers():
     with Cluster(interval_ms=1000) as cluster:
         cluster.start_network()

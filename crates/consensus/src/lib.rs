@@ -14,6 +14,7 @@ mod tally;
 #[cfg(test)]
 mod tests;
 mod vote_keeper;
+mod wait_extension;
 
 pub use failure_cause::FailureCause;
 use qledger_types::{Membership, ValidatorId};

@@ -8,6 +8,7 @@ use qledger_types::{
 };
 
 use crate::proposal_delays::ProposalDelays;
+use crate::wait_extension::WaitExtension;
 use crate::{FailureCause, VoteKeeper};
 
 /// Timeouts from the start of a round within which its proposal must be fetched and executed.
@@ -122,7 +123,10 @@ struct RoundState {
     was_proposal_overdue: bool,
     proposer_silence_start_ms: Option<u64>,
     work_ms: u64,
+    proposal_arrival_ms: Option<u64>,
     has_prevoted_on_timeout: bool,
+    /// A wait ended although the missing prevotes could still have formed a quorum.
+    has_extension_expired: bool,
     prevote_deadline_ms: Option<u64>,
     precommit_deadline_ms: Option<u64>,
 }
@@ -131,6 +135,7 @@ struct RoundState {
 pub struct RoundMachine {
     timeouts: Timeouts,
     timeout_ms: u64,
+    extension: WaitExtension,
     /// The monotonic time at which the height's block is due.
     due_ms: u64,
     parent_time_ms: u64,
@@ -145,6 +150,7 @@ impl RoundMachine {
         Self {
             timeouts,
             timeout_ms: timeouts.base_ms,
+            extension: WaitExtension::default(),
             due_ms: 0,
             parent_time_ms: 0,
             parent_work_ms: 0,
@@ -159,6 +165,10 @@ impl RoundMachine {
         let shorter_ms = self.timeout_ms.saturating_sub(self.get_step_ms()).max(self.timeouts.base_ms);
         if now_ms < self.compute_deadline_ms(0, shorter_ms) {
             self.timeout_ms = shorter_ms;
+        }
+        let shorter = self.extension.get_shorter();
+        if now_ms < self.compute_deadline_ms(1, self.compute_extension_ms(shorter).saturating_add(self.round.work_ms)) {
+            self.extension = shorter;
         }
         self.due_ms = due_ms;
         self.parent_time_ms = parent_time_ms;
@@ -183,6 +193,12 @@ impl RoundMachine {
         // C15: the timeout grows only if a longer one might have helped.
         if self.round.has_prevoted_on_timeout || (now_ms >= self.compute_deadline_ms(1, 0) && !is_deadlocked) {
             self.timeout_ms = self.timeout_ms.saturating_add(self.get_step_ms()).min(self.timeouts.max_ms);
+        }
+        let proposal = votes.get_proposal(votes.get_round());
+        let status = proposal.map(|proposal| environment.get_block_status(&proposal.block_hash));
+        let is_execution_late = status == Some(BlockStatus::Executing) && now_ms >= self.compute_deadline_ms(1, 0);
+        if self.round.has_extension_expired || is_execution_late {
+            self.extension = self.extension.get_longer();
         }
         self.round = RoundState { start_ms: now_ms, ..RoundState::default() };
         votes.enter_round(certificate);
@@ -236,6 +252,10 @@ impl RoundMachine {
         Some(self.compute_deadline_ms(0, self.compute_overdue_delay_ms()?))
     }
 
+    fn compute_extension_ms(&self, extension: WaitExtension) -> u64 {
+        extension.compute_duration_ms(self.timeouts.max_block_age_ms, self.round.work_ms)
+    }
+
     fn get_step_ms(&self) -> u64 {
         self.timeouts.base_ms.div_ceil(2)
     }
@@ -257,6 +277,9 @@ impl RoundMachine {
         let proposal = votes.get_proposal(votes.get_round());
         if !self.round.has_proposal_delay && is_proposal_complete(votes, environment) {
             self.record_proposal_delay(environment.get_monotonic_ms());
+        }
+        if proposal.is_some() {
+            self.round.proposal_arrival_ms.get_or_insert(environment.get_monotonic_ms());
         }
         self.round.work_ms = proposal.map_or(0, |proposal| environment.estimate_work_ms(&proposal.block_hash));
         let mut step = Step {
@@ -329,7 +352,23 @@ impl<E: Environment> Step<'_, E> {
                 || self.poll_nil_third()
                 || (role != Role::Waiting && self.poll_absent_proposer())
                 || self.poll_overdue_proposal()
-                || self.deadlines.poll_deadline(self.machine.compute_deadline_ms(ROUND_TIMEOUT_COUNT, self.work_ms)))
+                || self.poll_extended_deadline(self.machine.compute_deadline_ms(ROUND_TIMEOUT_COUNT, self.work_ms)))
+    }
+
+    /// C15: whether `deadline_ms` has passed, and also its extension while the proposed block can still get a quorum.
+    fn poll_extended_deadline(&mut self, deadline_ms: u64) -> bool {
+        if !self.deadlines.poll_deadline(deadline_ms) {
+            return false;
+        }
+        let round = self.votes.get_round();
+        let is_awaited = |id| self.environment.is_available(id) && self.votes.get_timeout(round, id).is_none();
+        if self.votes.get_proposed_block(round).is_none() || !self.votes.can_reach_quorum(is_awaited) {
+            return true;
+        }
+        let extension_ms = self.machine.compute_extension_ms(self.machine.extension);
+        let has_expired = self.deadlines.poll_deadline(deadline_ms.saturating_add(extension_ms));
+        self.machine.round.has_extension_expired |= has_expired;
+        has_expired
     }
 
     /// C13: whether a third of the stake has given up. If the proposal was merely late, they get time to vote on it.
@@ -389,6 +428,7 @@ impl<E: Environment> Step<'_, E> {
         match self.environment.get_block_status(&block_hash) {
             BlockStatus::Invalid => Some(NIL_PREVOTE),
             BlockStatus::Failed => Some(failed),
+            BlockStatus::Executing if !self.poll_extended_deadline(deadline_ms) => None,
             BlockStatus::Executing => self.prevote_at_deadline(deadline_ms, failed),
             BlockStatus::Executed { result, attested, .. }
                 if self.poll_block_time(&block_hash, block.header.time_ms) =>
@@ -428,6 +468,10 @@ impl<E: Environment> Step<'_, E> {
         let unix_ms = self.environment.get_unix_ms();
         let max_age_ms = self.machine.timeout_ms.saturating_mul(PREVOTE_TIMEOUT_COUNT);
         let max_age_ms = max_age_ms.min(self.machine.timeouts.max_block_age_ms).saturating_add(self.work_ms);
+        // The extension covers only the time since the proposal's arrival, so a proposer cannot use it to backdate.
+        let held_ms = self.machine.round.proposal_arrival_ms.map_or(0, |ms| self.deadlines.now_ms.saturating_sub(ms));
+        let max_age_ms =
+            max_age_ms.saturating_add(held_ms.min(self.machine.compute_extension_ms(self.machine.extension)));
         // The lowest valid time is never too far ahead, so a parent from the future does not halt the chain.
         let is_lowest = time_ms == self.machine.parent_time_ms.saturating_add(1);
         let wait_ms = time_ms.saturating_sub(unix_ms).saturating_sub(MAX_CLOCK_LEAD_MS);
@@ -458,8 +502,14 @@ impl<E: Environment> Step<'_, E> {
             Phase::Prevote => &mut self.machine.round.prevote_deadline_ms,
             Phase::Precommit => &mut self.machine.round.precommit_deadline_ms,
         };
-        count.has_nil_supermajority
-            || (count.has_any_supermajority && self.deadlines.poll_deadline(*deadline_ms.get_or_insert(wait_end_ms)))
+        if count.has_nil_supermajority || !count.has_any_supermajority {
+            return count.has_nil_supermajority;
+        }
+        let deadline_ms = *deadline_ms.get_or_insert(wait_end_ms);
+        match phase {
+            Phase::Prevote => self.poll_extended_deadline(deadline_ms),
+            Phase::Precommit => self.deadlines.poll_deadline(deadline_ms),
+        }
     }
 
     /// C14: without a minimum, rounds in which everyone votes `nil` at once would repeat as fast as the disks sync.

@@ -381,3 +381,41 @@ fn failure_cause_is_the_first_incomplete_step() {
     fixture.add_proposal(None);
     assert_eq!(find_cause(&fixture), FailureCause::ProposalLate);
 }
+
+/// Validators 0 and 1 prevote at once, and the quorum needs validator 3. Returns how long the round waits for it.
+fn measure_prevote_wait_ms(fixture: &mut Fixture) -> u64 {
+    let (result, attested) = (build_value(0).result, ImplementationSet(1 << OWN_ID));
+    fixture.environment.block_status = BlockStatus::Executed { result, attested, has_passed_check: true };
+    fixture.add_proposal(None);
+    fixture.add_votes(Phase::Prevote, Choice::Value(build_value(0)), &[0, 1]);
+    let (start_ms, mut delay_ms) = (fixture.environment.now_ms, 0);
+    while let Instruction::Wait { deadline_ms } = fixture.poll_after(delay_ms) {
+        delay_ms = deadline_ms - fixture.environment.now_ms;
+    }
+    fixture.fail_round(0);
+    fixture.environment.now_ms - start_ms
+}
+
+#[test]
+fn test_bug_404_wait_grows_only_while_a_quorum_is_possible() {
+    let mut fixture = Fixture::new();
+    fixture.environment.unavailable_ids = vec![2];
+    let waits_ms = [(); 7].map(|()| measure_prevote_wait_ms(&mut fixture));
+    assert_eq!(waits_ms, [500, 1375, 2250, 3500, 6000, 11_000, 11_000]);
+    fixture.environment.unavailable_ids = vec![2, 3];
+    assert_eq!(measure_prevote_wait_ms(&mut fixture), 1000);
+}
+
+#[test]
+fn test_bug_404_extension_admits_a_late_result_but_no_backdated_block() {
+    let value = Choice::Value(build_value(0));
+    for (arrival_age_ms, expected) in [(0, value), (3001, Choice::Nil)] {
+        let mut fixture = Fixture::new();
+        (0..5).for_each(|_| _ = measure_prevote_wait_ms(&mut fixture));
+        let executed = std::mem::replace(&mut fixture.environment.block_status, BlockStatus::Executing);
+        fixture.add_proposal(None);
+        assert_eq!([arrival_age_ms, 6000].map(|delay_ms| get_choice(fixture.poll_after(delay_ms))), [None, None]);
+        fixture.environment.block_status = executed;
+        assert_eq!(get_choice(fixture.poll_after(0)), Some((Phase::Prevote, expected)));
+    }
+}

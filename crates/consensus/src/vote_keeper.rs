@@ -29,6 +29,7 @@ pub struct VoteKeeper {
     disputed: Option<Arc<DisputedBlock>>,
     /// The round changes since `disputed` was adopted.
     dispute_age_rounds: Round,
+    failed_block_count: u32,
     decision: Option<Certificate>,
 }
 
@@ -44,6 +45,7 @@ impl VoteKeeper {
             valid: None,
             disputed: None,
             dispute_age_rounds: 0,
+            failed_block_count: 0,
             decision: None,
         }
     }
@@ -111,6 +113,16 @@ impl VoteKeeper {
     /// How many rounds this node has entered since it adopted the highest dispute certificate.
     pub fn get_dispute_age_rounds(&self) -> Round {
         self.dispute_age_rounds
+    }
+
+    /// C29: how many rounds this node has left in which it knew a block with batches that no supermajority prevoted.
+    pub fn get_failed_block_count(&self) -> u32 {
+        self.failed_block_count
+    }
+
+    fn has_failed_block(&self, round: Round) -> bool {
+        self.get_proposed_block(round).is_some_and(|(_, block, _)| !block.body.cut.is_empty())
+            && self.get_tally(round, Phase::Prevote).and_then(|tally| self.find_supermajority_block(tally)).is_none()
     }
 
     pub fn get_decision(&self) -> Option<&Certificate> {
@@ -301,19 +313,27 @@ impl VoteKeeper {
     /// all other validators that satisfy `is_available`. Q3 is left out, because a slow cross-check can still supply it.
     pub(crate) fn is_deadlocked(&self, is_available: impl Fn(ValidatorId) -> bool) -> bool {
         let Some(prevotes) = self.get_tally(self.get_round(), Phase::Prevote) else { return false };
+        self.find_supermajority_block(prevotes).is_some() && !self.can_reach_quorum(is_available)
+    }
+
+    /// Whether a result could reach Q1 and Q2 in the current round, with the missing prevotes that satisfy `is_awaited`.
+    pub(crate) fn can_reach_quorum(&self, is_awaited: impl Fn(ValidatorId) -> bool) -> bool {
+        let Some(prevotes) = self.get_tally(self.get_round(), Phase::Prevote) else { return false };
         let active = self.membership.list_active().map(|(id, _)| id);
-        let awaited = active.filter(|id| prevotes.get_vote(*id).is_none() && is_available(*id));
+        let awaited = active.filter(|id| prevotes.get_vote(*id).is_none() && is_awaited(*id));
         let awaited = awaited.map(Voter::assume_best_case);
-        self.find_supermajority_block(prevotes).is_some()
-            && !prevotes.list_values().any(|value| {
-                let evaluation = evaluate_quorum(&self.membership, prevotes.list_voters(value).chain(awaited.clone()));
-                evaluation.has_supermajority && evaluation.has_diversity
-            })
+        // `None` is a result that nobody has prevoted yet.
+        prevotes.list_values().map(Some).chain([None]).any(|value| {
+            let voters = value.into_iter().flat_map(|value| prevotes.list_voters(value));
+            let evaluation = evaluate_quorum(&self.membership, voters.chain(awaited.clone()));
+            evaluation.has_supermajority && evaluation.has_diversity
+        })
     }
 
     /// Enters the round after the verified `certificate`, and drops the rounds and blocks that it does not need.
     pub(crate) fn enter_round(&mut self, certificate: Arc<RoundCertificate>) {
         let failed_round = self.get_round();
+        self.failed_block_count = self.failed_block_count.saturating_add(self.has_failed_block(failed_round).into());
         self.round_certificate = Some(certificate);
         self.dispute_age_rounds = self.dispute_age_rounds.saturating_add(1);
         self.update_certificates(failed_round);

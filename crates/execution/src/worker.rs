@@ -30,8 +30,8 @@ pub struct StateExport {
     pub checkpoint_path: PathBuf,
     pub checkpoint_height: Height,
     pub checkpoint_root: Hash,
-    /// Keeps `checkpoint_path` from being deleted until it is dropped.
-    pub pin: Box<dyn Send>,
+    /// Fails if the file at `checkpoint_path` is damaged, and keeps it from being deleted until it is dropped.
+    pub verify_file: Box<dyn Fn() -> Result<()> + Send>,
     /// Its `new_height` equals `checkpoint_height` if nothing changed.
     pub write_set: WriteSet,
     pub state_root: Hash,
@@ -42,7 +42,8 @@ pub trait ChainSource: Send + Sync {
     fn export_state(&self) -> Result<StateExport>;
     /// `None` above the durable tip. A pruned or damaged block is an error.
     fn load_block(&self, height: Height) -> Result<Option<Arc<FinalizedBlock>>>;
-    fn load_batch(&self, hash: &Hash) -> Result<Arc<Batch>>;
+    /// `None` if the batch is missing or damaged.
+    fn load_batch(&self, hash: &Hash) -> Result<Option<Arc<Batch>>>;
     /// The node's own check (V26), whose inner error is the violation. `None` if the check is no longer needed.
     fn check_outputs(
         &self,
@@ -180,6 +181,15 @@ fn run_worker(options: &WorkerOptions, shared: &Shared, predecessor: Option<Arc<
     });
 }
 
+/// Returns the executor's root. Damage to the node's file is an error, and never a wrong root.
+fn import_checkpoint(process: &mut ExecutorProcess, export: &StateExport, shared: &Shared) -> Result<Hash> {
+    let root = process.import_checkpoint(&export.checkpoint_path);
+    if root.as_ref().ok() != Some(&export.checkpoint_root) && !shared.is_stopped.load(Ordering::Relaxed) {
+        (export.verify_file)().context("the node's checkpoint file was damaged")?;
+    }
+    Ok(root?)
+}
+
 struct Follower<'a> {
     options: &'a WorkerOptions,
     shared: &'a Shared,
@@ -196,8 +206,9 @@ impl<'a> Follower<'a> {
         let export = options.source.export_state()?;
         let export_ms = start.elapsed().as_millis();
         let path = Some(export.checkpoint_path.as_path());
-        let mut process =
-            ExecutorProcess::negotiate_version(program, chain_id, *thread_count, path, &shared.is_stopped)?;
+        let start_process =
+            || ExecutorProcess::negotiate_version(program, chain_id, *thread_count, path, &shared.is_stopped);
+        let mut process = start_process()?;
         process.check_name(name, &options.registered_names)?;
         if let Some(predecessor) = predecessor {
             while !predecessor.has_import_ended.load(Ordering::Relaxed) && !shared.is_stopped.load(Ordering::Relaxed) {
@@ -205,9 +216,21 @@ impl<'a> Follower<'a> {
             }
         }
         let mut height = export.checkpoint_height;
-        compare_with_certificate(height, process.import_checkpoint(&export.checkpoint_path)?, export.checkpoint_root)?;
+        let first_root = import_checkpoint(&mut process, &export, shared)?;
+        if first_root != export.checkpoint_root {
+            // Damage that the scrub repaired before the file's verification does not give the same root twice.
+            drop(process);
+            process = start_process()?;
+            process.check_name(name, &options.registered_names)?;
+            let root = import_checkpoint(&mut process, &export, shared)?;
+            ensure!(
+                [first_root, export.checkpoint_root].contains(&root),
+                "two imports of height {height} gave the roots {first_root} and {root}"
+            );
+            compare_with_certificate(height, root, export.checkpoint_root)?;
+        }
         // Deleting gigabytes takes a while. If no thread starts, the pin is dropped here.
-        _ = std::thread::Builder::new().spawn(|| drop(export.pin));
+        _ = std::thread::Builder::new().spawn(|| drop(export.verify_file));
         // An oversized write set is replaced by the smaller ones of `advance_height`.
         let import_ms = start.elapsed().as_millis() - export_ms;
         if export.write_set.new_height > height && export.write_set.count_bytes() <= MAX_REQUEST_BYTES {
@@ -307,10 +330,17 @@ impl<'a> Follower<'a> {
         let start = Instant::now();
         let loaded: Result<Vec<_>> = request.batches.iter().map(|hash| self.options.source.load_batch(hash)).collect();
         // Finalizing another block at this height may have dropped the batches.
-        if loaded.is_err() && self.shared.mailbox.lock().finalized_height >= request.height {
+        let is_complete = loaded.as_ref().is_ok_and(|batches| batches.iter().all(Option::is_some));
+        if !is_complete && self.shared.mailbox.lock().finalized_height >= request.height {
             return Ok(());
         }
         let loaded = loaded.with_context(|| format!("cannot load the batches of height {}", request.height))?;
+        if !is_complete {
+            let lost = request.batches.iter().zip(&loaded).filter(|(_, batch)| batch.is_none());
+            (self.options.send_event)(Event::BatchesLost(lost.map(|(hash, _)| *hash).collect()));
+            return Ok(());
+        }
+        let loaded = Vec::from_iter(loaded.into_iter().flatten());
         let batches: Vec<_> = loaded.iter().map(|batch| batch.get_transactions()).collect();
         self.discard_pending()?;
         let (result, outputs) = self

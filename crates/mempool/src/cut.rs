@@ -5,10 +5,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use qledger_quorum::is_supermajority;
 use qledger_types::{Height, HeldTip, LaneCut, LaneTip, MAX_BATCH_TRANSACTIONS, Membership, ValidatorId};
 
-use crate::{BatchEntry, Lane, Lanes};
+use crate::{BatchEntry, Lane, Lanes, MAX_LANE_BATCHES};
 
 /// About 50 ms of execution. A larger block does not wait for its due time (C7).
 pub const TARGET_BLOCK_TRANSACTIONS: u64 = 32_768;
+/// The batches that a block takes from one lane, or one per millisecond of the block interval if that is more.
+const CUT_LANE_BATCH_COUNT: u64 = 2048;
 /// What a block takes from all returning lanes together, per millisecond of the block interval.
 const RETURNING_TRANSACTIONS_PER_MS: u64 = 32;
 /// A tenth of the reporting and expected stake may lack a returning lane's batch. A third could be a whole region, whose clients
@@ -33,6 +35,8 @@ pub struct CutLimits<'a> {
     pub returning_lanes: &'a BTreeSet<ValidatorId>,
     /// The other validators that a cut of those lanes waits for. A far region's reports can arrive after a quorum's.
     pub expected_reporters: &'a [ValidatorId],
+    /// The rounds of this height whose proposed block no supermajority prevoted.
+    pub failed_block_count: u32,
 }
 
 pub struct Cut {
@@ -81,7 +85,9 @@ impl TipReports {
         let mut open_lanes = self.list_open_lanes(membership, lanes, limits);
         // With more lanes than full batches in a block, a fixed order would starve the last ones.
         open_lanes.sort_by_cached_key(|open| open.get_next_batch().map(|(_, entry)| entry.ordinal));
-        let (mut tips, mut capacity, mut is_full) = (BTreeMap::new(), lanes.get_cut_limit(), false);
+        let reduced_limit = lanes.get_cut_limit().unbounded_shr(limits.failed_block_count);
+        let cut_limit = reduced_limit.max(MAX_BATCH_TRANSACTIONS as u64).min(lanes.get_cut_limit());
+        let (mut tips, mut capacity, mut is_full) = (BTreeMap::new(), cut_limit, false);
         // A large block would delay the live transfers in it.
         let mut returning_capacity = RETURNING_TRANSACTIONS_PER_MS
             .saturating_mul(membership.parameters.block_interval_ms.into())
@@ -104,7 +110,7 @@ impl TipReports {
                 true
             });
         }
-        is_full |= lanes.get_cut_limit().saturating_sub(capacity) > TARGET_BLOCK_TRANSACTIONS;
+        is_full |= cut_limit.saturating_sub(capacity) > TARGET_BLOCK_TRANSACTIONS;
         Cut { lanes: tips.into_iter().map(|(lane, tip)| LaneCut { lane, tip }).collect(), is_full }
     }
 
@@ -126,6 +132,7 @@ impl TipReports {
         }
         let total_stake = membership.sum_stake();
         let proposer_stake = membership.get_active(limits.own_head.lane).map_or(0, |proposer| proposer.stake);
+        let max_batch_count = compute_max_batch_count(membership, limits.failed_block_count);
         let open_lane = |(id, mut reports): (ValidatorId, Vec<(u64, u64)>)| {
             reports.sort_unstable();
             let held_sequence = find_widely_held(&reports, total_stake, |stake| is_supermajority(stake, total_stake));
@@ -141,17 +148,24 @@ impl TipReports {
             });
             let sent_sequence = if id == limits.own_head.lane { limits.own_head.tip.sequence } else { u64::MAX };
             let lane = lanes.get_lane(id)?;
+            let max_sequence = lane.get_finalized().sequence.saturating_add(max_batch_count);
             Some(OpenLane {
                 id,
                 lane,
                 next_sequence: lane.get_finalized().sequence.saturating_add(1),
-                last_sequence: held_sequence.min(sent_sequence),
+                last_sequence: held_sequence.min(sent_sequence).min(max_sequence),
                 max_arrival_ms: limits.max_arrival_ms,
                 confirmed_sequence,
             })
         };
         (0..).zip(reports_by_lane).filter_map(open_lane).collect()
     }
+}
+
+/// A voter may have to fetch all batches that a block takes from a lane, so each failed block quarters their number.
+fn compute_max_batch_count(membership: &Membership, failed_block_count: u32) -> u64 {
+    let count = u64::from(membership.parameters.block_interval_ms).clamp(CUT_LANE_BATCH_COUNT, MAX_LANE_BATCHES as u64);
+    count.unbounded_shr(failed_block_count.saturating_mul(2)).max(1)
 }
 
 /// The highest sequence number whose holders are enough. `reports` are ascending sequence numbers with their stakes,

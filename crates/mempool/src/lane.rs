@@ -264,6 +264,18 @@ impl Lane {
         self.transaction_count = self.transaction_count.saturating_sub(entry.transaction_count.into());
     }
 
+    /// Removes the batches with `hashes`, and returns whether any was held. Their descendants become detached.
+    pub(crate) fn forget_batches(&mut self, hashes: &BTreeSet<Hash>) -> bool {
+        let lost = Vec::from_iter(self.batches.keys().copied().filter(|batch| hashes.contains(&batch.hash)));
+        for batch in &lost {
+            if self.is_preferred(batch) {
+                self.truncate_preferred(batch.sequence.saturating_sub(1));
+            }
+            self.remove_batch(batch);
+        }
+        !lost.is_empty()
+    }
+
     /// Moves the finalized tip to `tip`, and returns the held batches that this rules out.
     pub(crate) fn finalize_tip(&mut self, tip: LaneTip) -> Orphans {
         self.fork_countdown = self.fork_countdown.saturating_sub(1);

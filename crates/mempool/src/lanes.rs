@@ -1,5 +1,6 @@
 //! All lanes: their backlog and rate quotas, admission of batches, and the batches behind a cut.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use qledger_types::{
@@ -169,7 +170,7 @@ impl Lanes {
         }
     }
 
-    pub(crate) fn get_membership(&self) -> &Membership {
+    pub fn get_membership(&self) -> &Arc<Membership> {
         &self.membership
     }
 
@@ -326,6 +327,17 @@ impl Lanes {
         })
     }
 
+    /// Removes the batches with `hashes`, and returns the previous head of each lane that held one.
+    pub fn forget_batches(&mut self, hashes: &BTreeSet<Hash>) -> Vec<LaneCut> {
+        let heads = (0..).zip(&mut self.lanes).filter_map(|(id, lane)| {
+            let head = LaneCut { lane: id, tip: lane.get_head() };
+            lane.forget_batches(hashes).then_some(head)
+        });
+        let heads = heads.collect();
+        self.backlog_count = self.lanes.iter().map(Lane::get_transaction_count).sum();
+        heads
+    }
+
     /// Protects the batches of a proposed `cut` from eviction until the height is final.
     pub fn pin_cut(&mut self, cut: &[LaneCut]) {
         for LaneCut { lane, tip } in cut {
@@ -348,7 +360,12 @@ impl Lanes {
         let mut missing = Vec::new();
         let mut fetched_count = 0_u64;
         for LaneCut { lane, tip } in cut {
-            match self.get_lane(*lane).ok_or(CutError::Invalid)?.trace_ancestry(*tip) {
+            let held = self.get_lane(*lane).ok_or(CutError::Invalid)?;
+            // No node fetches such a tip, so the prevotes of its holders must not keep its block in dispute (C7).
+            if tip.sequence.saturating_sub(held.get_finalized().sequence) > MAX_LANE_BATCHES as u64 {
+                return Err(CutError::Invalid);
+            }
+            match held.trace_ancestry(*tip) {
                 Ancestry::Complete => {}
                 Ancestry::Conflicting => return Err(CutError::Invalid),
                 Ancestry::Missing { batch, transaction_count } => {

@@ -2,19 +2,23 @@
 
 use std::collections::BTreeSet;
 
-use qledger_mempool::{BatchSource, CutLimits, Lanes, TipReports};
+use qledger_mempool::{BatchSource, CutError, CutLimits, Lanes, MAX_LANE_BATCHES, TipReports};
 use qledger_types::testing::{DEFAULT_STAKES, build_genesis};
 use qledger_types::{BatchHeader, Hash, HeldTip, LaneCut, LaneTip, MAX_BATCH_TRANSACTIONS, Registry, ValidatorId};
 
 /// Every lane's finalized tip has `finalized_sequence`, and lane `i` holds `batch_counts[i]` full batches beyond it.
 fn build_lanes(finalized_sequence: u64, batch_counts: [u64; 4]) -> (Registry, Lanes) {
+    build_sized_lanes(finalized_sequence, batch_counts, MAX_BATCH_TRANSACTIONS as u32)
+}
+
+fn build_sized_lanes(finalized_sequence: u64, batch_counts: [u64; 4], transaction_count: u32) -> (Registry, Lanes) {
     let mut registry = build_genesis(&DEFAULT_STAKES, Hash::ZERO, 1).build_tip().registry;
     registry.progress.lane_tips.fill(LaneTip { sequence: finalized_sequence, hash: Hash::ZERO });
     let mut headers = Vec::new();
     for ((lane, validator), batch_count) in registry.membership.list_active().zip(batch_counts) {
         let mut parent = Hash::ZERO;
         for sequence in finalized_sequence + 1..=finalized_sequence + batch_count {
-            let (signer, transaction_count) = (validator.key, MAX_BATCH_TRANSACTIONS as u32);
+            let signer = validator.key;
             let header = BatchHeader { lane, sequence, parent, signer, transaction_count, payload_hash: Hash::ZERO };
             parent = header.compute_hash();
             headers.push(header);
@@ -29,6 +33,7 @@ const NO_LIMITS: CutLimits = CutLimits {
     own_head: LaneCut { lane: 9, tip: LaneTip::EMPTY },
     returning_lanes: &BTreeSet::new(),
     expected_reporters: &[],
+    failed_block_count: 0,
 };
 
 /// The sequence number of each lane's cut and whether the block is full. Each report is a validator and the sequence
@@ -144,4 +149,26 @@ fn nothing_is_cut_until_the_burst_pool_allows_a_full_batch() {
         registry.progress.burst_usage = Some((1 << 21) - credit);
         assert_eq!(Lanes::new(&registry, 1, None, &[]).get_cut_limit(), expected_limit);
     }
+}
+
+#[test]
+fn test_bug_402_each_failed_block_reduces_the_cut_but_never_empties_it() {
+    let list_sequences = |(registry, lanes): (Registry, Lanes)| {
+        [0, 1, 2, 6, u32::MAX].map(|failed_block_count| {
+            build_limited_cut(&registry, &lanes, &[], CutLimits { failed_block_count, ..NO_LIMITS }).0[0]
+        })
+    };
+    assert_eq!(list_sequences(build_sized_lanes(0, [65_537, 0, 0, 0], 1)), [2048, 512, 128, 1, 1]);
+    assert_eq!(list_sequences(build_lanes(0, [500, 0, 0, 0])), [128, 64, 32, 1, 1]);
+}
+
+#[test]
+fn test_bug_402_holder_refuses_a_cut_that_no_voter_fetches() {
+    let limit = MAX_LANE_BATCHES as u64;
+    let (_, lanes) = build_sized_lanes(0, [limit + 1, 0, 0, 0], 1);
+    let errors = [limit, limit + 1].map(|sequence| {
+        let tip = lanes.get_lane(0).unwrap().get_preferred(sequence).unwrap();
+        lanes.resolve_cut(&[LaneCut { lane: 0, tip }]).err()
+    });
+    assert_eq!(errors, [None, Some(CutError::Invalid)]);
 }

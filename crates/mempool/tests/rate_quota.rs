@@ -79,6 +79,7 @@ impl Fixture {
     /// Finalizes an honest proposer's cut, and returns its transaction count.
     fn finalize_block(&mut self) -> u64 {
         let limits = CutLimits {
+            failed_block_count: 0,
             max_arrival_ms: self.now_ms,
             own_head: LaneCut { lane: u16::MAX, tip: LaneTip::EMPTY },
             returning_lanes: &Default::default(),

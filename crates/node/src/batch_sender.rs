@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use qledger_network::{Channel, Network};
+use qledger_replica::Event;
 use qledger_storage::Ledger;
 use qledger_types::{Hash, Message, PublicKey, encode};
 use tokio::sync::{Mutex, Semaphore};
@@ -31,6 +32,7 @@ struct PeerQueue {
 struct Loader {
     network: Network,
     ledger: Arc<Ledger>,
+    send_event: Arc<dyn Fn(Event) + Send + Sync>,
     permits: Arc<Semaphore>,
 }
 
@@ -41,9 +43,9 @@ pub struct BatchSender {
 }
 
 impl BatchSender {
-    pub fn new(node: &Node, ledger: Arc<Ledger>) -> Self {
+    pub fn new(node: &Node, ledger: Arc<Ledger>, send_event: impl Fn(Event) + Send + Sync + 'static) -> Self {
         let permits = Arc::new(Semaphore::new(MAX_CONCURRENT_LOADS));
-        let loader = Loader { network: node.network.clone(), ledger, permits };
+        let loader = Loader { network: node.network.clone(), ledger, send_event: Arc::new(send_event), permits };
         Self { loader, runtime: node.runtime.clone(), queues: HashMap::new() }
     }
 
@@ -78,6 +80,8 @@ impl Loader {
                 for hash in &chunk {
                     if let Some(batch) = loader.ledger.load_batch(hash)? {
                         loader.network.send_message(&peer, Channel::Bulk, encode(&Message::Batch(batch)).into());
+                    } else {
+                        (loader.send_event)(Event::BatchesLost(vec![*hash]));
                     }
                 }
                 anyhow::Ok(())

@@ -18,7 +18,7 @@ impl ChainSource for LedgerSource {
             checkpoint_path: file.get_path().into(),
             checkpoint_height: merged.checkpoint.get_height(),
             checkpoint_root: merged.checkpoint.get_state_root(),
-            pin: Box::new(file),
+            verify_file: Box::new(move || Ok(merged.checkpoint.verify_import(&file)?)),
             write_set: merged.write_set,
             state_root: merged.state_root,
         })
@@ -42,7 +42,7 @@ impl ChainSource for LedgerSource {
         Ok(self.0.prepare_commit(CandidateBlock { height, time_ms, settings, batches, outputs, state_root })?)
     }
 
-    fn load_batch(&self, hash: &Hash) -> Result<Arc<Batch>> {
-        self.0.load_batch(hash)?.with_context(|| format!("batch {hash} is missing or damaged"))
+    fn load_batch(&self, hash: &Hash) -> Result<Option<Arc<Batch>>> {
+        Ok(self.0.load_batch(hash)?)
     }
 }

@@ -33,6 +33,8 @@ pub struct Node {
     pub batch_relay: crate::batch_relay::BatchRelay,
     pub inbox: Inbox,
     pub waiting_reads: crate::waiting_reads::WaitingReads,
+    pub catch_up_budget: qledger_sync::TransferBudget,
+    pub backfill_budget: qledger_sync::TransferBudget,
     pub verification: VerificationPool,
     pub programs: Programs,
     pub metrics: Arc<Metrics>,

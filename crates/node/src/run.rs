@@ -150,6 +150,8 @@ pub(crate) fn start_node(config: Config, interceptor: Arc<dyn Interceptor>) -> R
         network,
         inbox,
         waiting_reads: Default::default(),
+        catch_up_budget: Default::default(),
+        backfill_budget: Default::default(),
         metrics,
         interceptor,
         runtime: Handle::current(),

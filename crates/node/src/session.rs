@@ -48,6 +48,8 @@ pub struct ReplicaSession {
     proposal_writer: ProposalWriter,
     workers: BTreeMap<ExecutorId, Worker>,
     batch_sender: BatchSender,
+    /// Dropping a height's set cancels its fetches.
+    block_fetches: BTreeMap<Height, tokio::task::JoinSet<()>>,
     seal_requests: Sender<qledger_replica::SealRequest>,
     tip: Arc<ChainTip>,
     sync_commands: SyncCommandSender,
@@ -120,10 +122,12 @@ impl ReplicaSession {
         let start_time = Instant::now();
         let (replica, effects) = Replica::new(boot, read_clocks(start_time));
         let effects = node.interceptor.rewrite_initial_effects(effects);
+        let batch_events = local_events.clone();
         let mut session = Self {
             trace: LatencyTrace::new(node.metrics.clone()),
             seal_requests: start_sealer(node.chain_id, node.key.clone(), local_events.clone())?,
-            batch_sender: BatchSender::new(&node, ledger.clone()),
+            batch_sender: BatchSender::new(&node, ledger.clone(), move |event| drop(batch_events.send(event))),
+            block_fetches: BTreeMap::new(),
             node,
             replica,
             ledger,
@@ -362,6 +366,7 @@ impl ReplicaSession {
         self.ledger
             .queue_commit(finalized.clone(), tip.clone())
             .with_context(|| format!("cannot store block {height}"))?;
+        self.block_fetches.remove(&height);
         self.node.verification.cancel_finalized(&tip.registry.progress.lane_tips);
         // A proposal can follow its parent's commit in the same step, so the height after the next counts too.
         let own_id = tip.registry.membership.find_by_key(&self.node.key.get_public_key());
@@ -373,12 +378,15 @@ impl ReplicaSession {
         Ok(())
     }
 
-    fn fetch_block(&self, peer: PublicKey, height: Height) {
+    fn fetch_block(&mut self, peer: PublicKey, height: Height) {
         let (node, send_event) = (self.node.clone(), self.build_event_sender());
-        self.node.runtime.spawn(async move {
+        let fetch = async move {
             let finalized = qledger_sync::fetch_block(&*node, peer, height).await;
             send_event(Event::BlockFetched { peer, height, finalized });
-        });
+        };
+        let fetches = self.block_fetches.entry(height).or_default();
+        while fetches.try_join_next().is_some() {}
+        fetches.spawn_on(fetch, &self.node.runtime);
     }
 
     fn load_proposal(&self, received: Signed<Proposal>) {

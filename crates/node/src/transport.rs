@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use qledger_network::Role;
-use qledger_sync::Transport;
 use qledger_sync::protocol::{MAX_BLOCK_BYTES, MAX_RESPONSE_BYTES};
+use qledger_sync::{TransferBudget, Transport};
 use qledger_types::{Height, Membership, PublicKey};
 
 use crate::node::Node;
@@ -33,6 +33,12 @@ impl Transport for Node {
             Role::Observer | Role::Unknown if height > next_height => MAX_UNTRUSTED_BLOCK_BYTES,
             _ => MAX_BLOCK_BYTES,
         }
+    }
+
+    /// A block that the replica needs never waits for the backfill.
+    fn get_transfer_budget(&self, height: Height) -> Option<&TransferBudget> {
+        let is_finalized = self.get_status().is_some_and(|status| height <= status.finalized_height);
+        Some(if is_finalized { &self.backfill_budget } else { &self.catch_up_budget })
     }
 
     fn update_membership(&self, membership: &Membership) {

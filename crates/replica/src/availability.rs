@@ -47,8 +47,12 @@ pub(crate) fn find_voting_error(replica: &Replica) -> Option<VotingError> {
 }
 
 /// What this node claims in its status messages. A closed round ends without any repair, so it does not count.
+/// An observer claims that its signer would not abstain after an addition of its key.
 pub(crate) fn can_vote(replica: &Replica) -> bool {
-    replica.context.validator.is_some() && matches!(find_voting_error(replica), None | Some(VotingError::ClosedRound))
+    match replica.context.validator {
+        Some(_) => matches!(find_voting_error(replica), None | Some(VotingError::ClosedRound)),
+        None => replica.signer.get_status().is_some_and(|status| status.has_complete_record),
+    }
 }
 
 /// A healthy validator's prevotes go unseen while a faster quorum decides first, so it says that it can vote.
@@ -77,7 +81,11 @@ pub(crate) fn list_ready_nodes(replica: &Replica, silent_validators: &[Validator
     let nodes = peers.chain([own]).filter_map(|(key, height, is_diverged, declaration)| {
         let is_ready = match context.peers.get_validator_id(key) {
             Some(id) => !is_diverged && !silent_validators.contains(&id),
-            None => height > 0 && context.tip.height.saturating_sub(height) < SILENT_HEIGHT_COUNT,
+            None => {
+                height > 0
+                    && context.tip.height.saturating_sub(height) < SILENT_HEIGHT_COUNT
+                    && context.peers.get_peer(key).map_or_else(|| can_vote(replica), |peer| !peer.cannot_vote)
+            }
         };
         let declaration = declaration.map(|declaration| declaration.content);
         is_ready.then(|| ReadyNode { key: *key, declaration, rule_support: upgrades.get_support(context, key) })

@@ -34,7 +34,10 @@ pub(crate) fn estimate_cost(membership: &Membership, sender: Option<ValidatorId>
             let former_key_count = offender.map_or(0, |offender| offender.former_keys.len() as u32);
             former_key_count.saturating_mul(SIGNATURE_CHECK_UNITS).saturating_add(32)
         }
-        Message::LateProposal(_) | Message::Operation(_) | Message::RecoveryAnswer(_) => 32,
+        Message::LateProposal(_) | Message::Operation(_) => 32,
+        // A validator relays the answers of all others to an observer (C18).
+        Message::RecoveryAnswer(answer) if answer.latest_vote.is_none() => 8,
+        Message::RecoveryAnswer(_) => 32,
         Message::Vote { proposal: Some(_), .. } if sender.is_none() => 32,
         Message::Vote { vote, .. } if vote.declaration.is_some() && sender != Some(vote.validator) => {
             SIGNATURE_CHECK_UNITS

@@ -142,6 +142,7 @@ impl Consensus {
         RoundView {
             proposers: self.proposers,
             has_proposal: self.votes.get_proposal(self.get_round()).is_some(),
+            failed_block_count: self.votes.get_failed_block_count(),
             is_parent_early: self.is_parent_early,
             due_ms: self.machine.get_due_ms(),
         }

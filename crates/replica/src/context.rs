@@ -63,6 +63,8 @@ pub(crate) struct RoundView {
     /// The proposers of the current and the next round.
     pub proposers: [ValidatorId; 2],
     pub has_proposal: bool,
+    /// The rounds of this height whose proposed block no supermajority prevoted.
+    pub failed_block_count: u32,
     /// The tip was proposed before it was due.
     pub is_parent_early: bool,
     /// The monotonic time at which the height's block is due.

@@ -199,6 +199,8 @@ pub enum Event {
     BatchesSynced {
         ordinal: u64,
     },
+    /// A read found these stored batches missing or damaged. An [`Effect::Execute`] that needed them was dropped.
+    BatchesLost(Vec<Hash>),
     /// Every [`Effect::Commit`] up to `height` is durable.
     Committed {
         height: Height,
@@ -311,7 +313,8 @@ pub enum Effect {
         finalized: Arc<FinalizedBlock>,
         tip: Arc<ChainTip>,
     },
-    /// Ask `peer` for a finalized block. Must be answered by exactly one [`Event::BlockFetched`].
+    /// Ask `peer` for a finalized block. Must be answered by exactly one [`Event::BlockFetched`], unless the height's
+    /// [`Effect::Commit`] comes first.
     FetchBlock {
         peer: PublicKey,
         height: Height,

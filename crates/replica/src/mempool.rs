@@ -15,8 +15,8 @@ use std::sync::Arc;
 use qledger_mempool::{BatchSource, CutError, Lane, Lanes, LoadMeter, Orphans, QuotaReports, ResolvedCut};
 use qledger_registry::select_proposer;
 use qledger_types::{
-    Batch, BatchHeader, BatchRequest, Hash, HeldTip, LaneCut, LaneMessage, LaneTip, Message, PublicKey, RelayedBatch,
-    Transaction, ValidatorId,
+    Batch, BatchHeader, BatchRequest, ChangeAction, Hash, HeldTip, LaneCut, LaneMessage, LaneTip, Message, Operation,
+    PublicKey, RelayedBatch, Transaction, ValidatorId,
 };
 
 use self::cuts::Cuts;
@@ -37,6 +37,10 @@ const RECONNECTION_MS: u64 = 1500;
 const STALLED_REPORT_MS: u64 = 3000;
 /// What an observer holds while no validator takes it.
 const MAX_OBSERVER_INTAKE: u64 = 65_536;
+/// Exceeds the time for which peers keep the sessions of a key that they no longer serve.
+const KEY_CHANGE_REFUSAL_MS: u64 = 10_000;
+/// The validators that take the transactions of a lane that a rotation or removal has cleared.
+const SUCCESSOR_COUNT: usize = 2;
 
 /// What the mempool's parts read in one step.
 #[derive(Clone, Copy)]
@@ -70,12 +74,24 @@ pub(crate) struct Mempool {
     /// The first proposer of the next height, unless the current block changes a penalty.
     next_proposer: ValidatorId,
     must_send_head: bool,
+    /// No intake is accepted before this time, because the own key has stopped being a validator's.
+    refusal_end_ms: u64,
 }
 
 /// The work units of tracing the ancestry of `tip`. Only a detached batch starts a walk.
 fn estimate_walk_cost(lane: Option<&Lane>, tip: LaneTip) -> u32 {
     let lane = lane.filter(|lane| lane.is_detached(&tip));
     lane.map_or(0, |lane| (lane.count_detached_batches() / WALK_STEPS_PER_UNIT) as u32)
+}
+
+/// C26: whether this node is among the first connected, voting validators after the owner of `lane`, in cyclic id order.
+fn is_successor(context: &Context, lane: ValidatorId) -> bool {
+    let others = context.get_membership().list_active().filter(|(id, _)| *id != lane);
+    let (later, earlier): (Vec<_>, Vec<_>) = others.partition(|(id, _)| *id > lane);
+    (later.into_iter().chain(earlier).map(|(_, validator)| validator.key))
+        .filter(|key| *key == context.public_key || context.peers.get_peer(key).is_some_and(|peer| !peer.cannot_vote))
+        .take(SUCCESSOR_COUNT)
+        .any(|key| key == context.public_key)
 }
 
 fn predict_next_proposer(context: &Context) -> ValidatorId {
@@ -102,6 +118,7 @@ impl Mempool {
             quota_reports: QuotaReports::default(),
             next_proposer: predict_next_proposer(context),
             must_send_head: false,
+            refusal_end_ms: 0,
         }
     }
 
@@ -137,6 +154,7 @@ impl Mempool {
     /// The own lane must be able to take every forward that fails.
     pub fn compute_intake_capacity(&self, context: &Context) -> u64 {
         let capacity = match context.validator {
+            _ if self.sealer.has_pending_key_change || context.now.monotonic_ms < self.refusal_end_ms => 0,
             Some(lane) => self.lanes.compute_intake_capacity(lane),
             None => context.peers.list_validators().next().map_or(0, |_| MAX_OBSERVER_INTAKE),
         };
@@ -185,9 +203,27 @@ impl Mempool {
         self.sealer.record_synced(ordinal);
     }
 
+    /// C30: the stored copies of `hashes` are lost.
+    pub fn refetch_batches(&mut self, context: &Context, hashes: &BTreeSet<Hash>) {
+        for LaneCut { lane, tip } in self.lanes.forget_batches(hashes) {
+            self.fetches.record_head(View::new(context, &self.lanes, &self.load), lane, tip, HeadOrigin::AdmittedBatch);
+        }
+    }
+
     /// From now on the own lane refuses forwards, and seals all intake at once.
     pub fn begin_shutdown(&mut self) {
         self.sealer.is_stopping = true;
+    }
+
+    /// C26: while one of the pending `operations` would clear the own lane, it accepts nothing, and seals its intake at once.
+    pub fn inspect_operations<'a>(&mut self, context: &Context, mut operations: impl Iterator<Item = &'a Operation>) {
+        self.sealer.has_pending_key_change = context.validator.is_some_and(|own| {
+            operations.any(|operation| match operation {
+                Operation::Rotation(rotation) => rotation.validator == own && rotation.key != context.public_key,
+                Operation::Change(approved) => approved.change.action == ChangeAction::RemoveValidator(own),
+                _ => false,
+            })
+        });
     }
 
     /// The owner of `lane` has announced `head`.
@@ -358,18 +394,25 @@ impl Mempool {
             outbox,
             self.cuts.get_cut_ms(context),
         );
+        let previous = Arc::clone(self.lanes.get_membership());
+        let find_key = |lane| context.get_membership().get_active(lane).map(|owner| owner.key);
         for (lane, orphans) in self.lanes.finalize_tips(&context.tip.registry) {
-            self.drop_orphans(context, outbox, lane, orphans);
+            let has_key_changed = previous.get_active(lane).map(|owner| owner.key) != find_key(lane);
+            let resubmit =
+                context.get_key(lane) == context.public_key || (has_key_changed && is_successor(context, lane));
+            self.drop_orphans(outbox, lane, orphans, resubmit);
+        }
+        if context.validator.is_some_and(|own| find_key(own) != Some(context.public_key)) {
+            self.refusal_end_ms = context.now.monotonic_ms.saturating_add(KEY_CHANGE_REFUSAL_MS);
         }
         self.forwarder.forget_finalized(&self.lanes);
-        self.fetches.select_block(None);
+        self.fetches.select_block(None, &[]);
         self.next_proposer = predict_next_proposer(context);
     }
 
-    fn drop_orphans(&mut self, context: &Context, outbox: &mut Outbox, lane: ValidatorId, mut orphans: Orphans) {
+    fn drop_orphans(&mut self, outbox: &mut Outbox, lane: ValidatorId, mut orphans: Orphans, resubmit: bool) {
         let hashes = BTreeSet::from_iter(orphans.certain.iter().chain(&orphans.possible).copied());
         self.forwarder.resubmit_orphaned(outbox, lane, &hashes);
-        let resubmit = context.get_key(lane) == context.public_key;
         if resubmit {
             orphans.certain.append(&mut orphans.possible);
         }

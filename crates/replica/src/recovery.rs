@@ -2,6 +2,8 @@
 //!
 //! The signer alone judges the statements (`crates/signer/src/recovery.rs`). Nothing here can make it sign.
 
+mod relay;
+
 use std::collections::BTreeMap;
 
 use qledger_quorum::is_supermajority;
@@ -11,6 +13,7 @@ use qledger_types::{
     ValidBlock, Vote,
 };
 
+use self::relay::QueryRelay;
 use crate::context::Context;
 use crate::outbox::Outbox;
 use crate::{InvalidInput, Report, Timer};
@@ -39,6 +42,8 @@ pub(crate) struct Recovery {
     attempt: Attempt,
     /// The operator's latest `rejoin`.
     permit: Option<Signed<Rejoin>>,
+    /// Where the signer resumed, if only `permit` ended the recovery of an incomplete record.
+    permitted_slot: Option<(Height, Round)>,
     /// The finalized height at which the first recovery of this process ended.
     caught_up_height: Option<Height>,
     /// The finalized height at which an observer caught up with the validators that admit it.
@@ -48,6 +53,7 @@ pub(crate) struct Recovery {
     observed_position: Option<(Height, Round, Phase)>,
     /// The statements signed for validators since `status` last changed, so that a repeated query costs no signature.
     own_statements: BTreeMap<PublicKey, Signed<RecoveryStatement>>,
+    relay: QueryRelay,
 }
 
 /// The height and round that all validators must have reached before an abstaining signer rejoins (C20).
@@ -94,7 +100,9 @@ impl Recovery {
         let connected_stake = membership.sum_validator_stakes(peers.list_validators().map(|(_, id, _)| id));
         if is_supermajority(membership.sum_validator_stakes(reached_ids), connected_stake) {
             let end_ms = context.now.monotonic_ms.saturating_add(REMAINING_ANSWER_WAIT_MS);
-            if outbox.timers.poll_timer(Timer::RecoveryWait, *self.observer_wait_end_ms.get_or_insert(end_ms)) {
+            // A joiner that is `live` is about to be added, so a recovery that has enough statements ends first.
+            let end_ms = self.attempt.wait_end_ms.unwrap_or(0).max(*self.observer_wait_end_ms.get_or_insert(end_ms));
+            if outbox.timers.poll_timer(Timer::RecoveryWait, end_ms) {
                 self.observer_height = Some(context.tip.height);
             }
         }
@@ -116,6 +124,9 @@ impl Recovery {
             (State::Abstaining, State::Active, _)
                 if previous.height == status.height && context.validator.is_some() =>
             {
+                if let Some(slot) = self.permitted_slot.as_mut().filter(|(height, _)| *height == status.height) {
+                    *slot = (status.height, status.round);
+                }
                 outbox.push_report(Report::Rejoined { height: status.height, round: status.first_open_round });
             }
             (State::Abstaining | State::Active, State::Recovering, Some(height)) => {
@@ -140,6 +151,9 @@ impl Recovery {
         peer: PublicKey,
         nonce: Hash,
     ) -> Option<Request> {
+        if context.validator.is_some() && context.peers.get_validator_id(&peer).is_none() {
+            self.relay.receive_query(context, outbox, peer, nonce);
+        }
         let Some(statement) = self.own_statements.get(&peer).filter(|statement| statement.nonce == nonce) else {
             return Some(Request::AnswerRecovery { nonce });
         };
@@ -161,18 +175,25 @@ impl Recovery {
         outbox.send_message(peer, Message::RecoveryAnswer(Box::new(answer)));
     }
 
-    /// Keeps the statement of the validator `peer`, if it carries the current nonce.
+    /// Keeps the statement of the validator `peer`, or one that it relays to an observer, if it carries the current nonce.
     pub fn receive_statement(
         &mut self,
         context: &Context,
+        outbox: &mut Outbox,
         peer: PublicKey,
         statement: Signed<RecoveryStatement>,
     ) -> Result<(), InvalidInput> {
+        self.relay.relay_statement(context, outbox, peer, &statement);
+        // A peer with another membership may take a validator for an observer.
+        let (is_relayed, peer) = (statement.responder != peer, statement.responder);
+        if (is_relayed && context.validator.is_some()) || context.peers.get_validator_id(&peer).is_none() {
+            return Ok(());
+        }
         let status = self.status.filter(|status| status.nonce == statement.nonce && status.state != State::Active);
         let Some(status) = status.filter(|_| self.attempt.statements.get(&peer) != Some(&statement)) else {
             return Ok(());
         };
-        if statement.responder != peer || !statement.is_signed_by(&peer, &*context.verifier) {
+        if !statement.is_signed_by(&peer, &*context.verifier) {
             return Err(InvalidInput::RecoveryStatement { responder: statement.responder });
         }
         if status.state == State::Abstaining && (statement.height, statement.round) < get_rejoin_slot(&status) {
@@ -222,6 +243,11 @@ impl Recovery {
         }
     }
 
+    /// C20: the round from which the signer may be signing slots of `height` a second time.
+    pub fn find_permitted_round(&self, height: Height) -> Option<Round> {
+        self.permitted_slot.filter(|slot| slot.0 == height).map(|(_, round)| round)
+    }
+
     /// Reports the end of the first recovery. The signer's height may be ahead of the block log after a loss of blocks.
     pub fn update_caught_up(&mut self, context: &Context, outbox: &mut Outbox) {
         self.update_observer(context, outbox);
@@ -249,8 +275,9 @@ impl Recovery {
                     _ => !statement.is_abstaining,
                 }
         };
+        let needs_relay = context.validator.is_none() && self.attempt.insufficient_inputs.is_some();
         for (peer, _, _) in context.peers.list_validators() {
-            if !self.attempt.statements.get(&peer).is_some_and(is_final) {
+            if needs_relay || !self.attempt.statements.get(&peer).is_some_and(is_final) {
                 outbox.send_message(peer, query.clone());
             }
         }
@@ -290,6 +317,12 @@ impl Recovery {
         if must_wait && self.attempt.wait_end_ms.is_none() {
             self.attempt.wait_end_ms = Some(outbox.timers.start_timer(Timer::RecoveryWait, REMAINING_ANSWER_WAIT_MS));
             return None;
+        }
+        let own = membership.find_by_key(&context.public_key);
+        if !status.has_complete_record
+            && !is_recovery_ready(&status, membership, own, &RecoveryProof { permit: None, ..proof.clone() })
+        {
+            self.permitted_slot = Some((status.height, status.round));
         }
         Some(Request::Recover(Box::new(proof)))
     }

@@ -226,6 +226,11 @@ impl Replica {
                 self.execution.record_synced(ordinal);
                 self.mempool.record_synced(ordinal);
             }
+            Event::BatchesLost(hashes) => {
+                let hashes = hashes.into_iter().collect();
+                self.mempool.refetch_batches(context, &hashes);
+                self.execution.forget_batches(&hashes);
+            }
             Event::Committed { height } => context.durable_height = context.durable_height.max(height),
             Event::ExecutorOutdated(executor) => self.execution.record_outdated(executor),
             Event::ExecutorReady(executor) => self.execution.record_ready(executor),
@@ -274,6 +279,7 @@ impl Replica {
 
         let (context, outbox, round) = (&self.context, &mut self.outbox, self.consensus.get_round_view());
         self.evidence.advance_proposal_store(context, outbox, self.consensus.get_round());
+        self.mempool.inspect_operations(context, self.evidence.list_gossiped());
         self.consensus.store_disputed(outbox);
         self.consensus.request_certificates(context, outbox);
         let next_prevote_round = self.consensus.get_round().saturating_add(self.consensus.has_prevoted(context).into());

@@ -20,6 +20,9 @@ use crate::shard::{SHARD_ACCOUNTS, SHARD_DEPTH};
 use crate::workers::Workers;
 use crate::{HoldTable, Layout, Manifest, RepairHandler, RepairRequest, StateError, StateSummary};
 
+/// A failing disk can damage a piece again between its repair and the next read.
+const MAX_REPAIR_COUNT: usize = 8;
+
 /// A shard's accounts as of its last rewrite. The state's overlay holds every later change.
 #[derive(Clone, Default)]
 pub(crate) struct ShardBase {
@@ -191,16 +194,20 @@ impl Checkpoint {
         _ = self.repair_handler.set(handler);
     }
 
-    /// Repeats a failed `read` once, after `repair`.
+    /// Repeats a failed `read` after each `repair`.
     fn read_or_repair<T>(
         &self,
         mut read: impl FnMut() -> Result<T, String>,
-        repair: impl FnOnce(&RepairHandler),
+        repair: impl Fn(&RepairHandler),
     ) -> Result<T, StateError> {
-        let result = read().or_else(|reason| {
-            repair(self.repair_handler.get().filter(|_| !self.is_damaged()).ok_or(reason)?);
-            read()
-        });
+        let mut result = read();
+        for _ in 0..MAX_REPAIR_COUNT {
+            let Some(handler) = self.repair_handler.get().filter(|_| result.is_err() && !self.is_damaged()) else {
+                break;
+            };
+            repair(handler);
+            result = read();
+        }
         result.map_err(|reason| self.record_damage(reason))
     }
 

@@ -10,9 +10,9 @@ use qledger_types::merkle::{self, GROUP_SIZE};
 use qledger_types::{Account, AccountChange, Hash, HashTag};
 use zerocopy::IntoBytes;
 
-use crate::Checkpoint;
 use crate::prefetch::prefetch_value;
 use crate::shard::{SHARD_ACCOUNTS, SHARD_DEPTH, Shard};
+use crate::{Checkpoint, StateError};
 
 /// Changes per delta: enough to fill the hash lanes at every level, few enough to stay in cache.
 const TARGET_CHANGE_COUNT: usize = 2048;
@@ -59,6 +59,13 @@ pub(crate) fn split_changes(mut changes: &[AccountChange]) -> Vec<&[AccountChang
     runs
 }
 
+/// Whether each leaf that is read from the checkpoint is compared with its checksum, and repaired.
+#[derive(Clone, Copy)]
+pub(crate) enum LeafReads {
+    Unverified,
+    Verified,
+}
+
 /// Read guards on the shards that one run of changes touches.
 struct LockedShards<'a> {
     first_index: usize,
@@ -90,15 +97,17 @@ impl Delta {
         shards: &[SharedShard],
         changes: &[AccountChange],
         account_count: usize,
-    ) -> Self {
+        reads: LeafReads,
+    ) -> Result<Self, StateError> {
         let shards = LockedShards::new(shards, changes);
-        let (leaves, balance_change, rekeyed_ids) = hash_changed_leaves(checkpoint, &shards, changes, account_count);
+        let (leaves, balance_change, rekeyed_ids) =
+            hash_changed_leaves(checkpoint, &shards, changes, account_count, reads)?;
         let mut levels = vec![leaves];
         for level in 0..SHARD_DEPTH {
             let node_count = account_count.div_ceil(GROUP_SIZE << level);
             levels.push(hash_parents(&shards, level, node_count, &levels[level]));
         }
-        Self { changes: changes.to_vec(), levels, balance_change, rekeyed_ids }
+        Ok(Self { changes: changes.to_vec(), levels, balance_change, rekeyed_ids })
     }
 
     /// The only one of the ascending `deltas` that can touch the shard of account `id`.
@@ -148,7 +157,8 @@ fn hash_changed_leaves(
     shards: &LockedShards,
     changes: &[AccountChange],
     account_count: usize,
-) -> (Level, i128, Vec<u32>) {
+    reads: LeafReads,
+) -> Result<(Level, i128, Vec<u32>), StateError> {
     let get_leaf_index = |change: &AccountChange| get_id(change) / GROUP_SIZE;
     let mut indexes: Vec<usize> = changes.iter().map(get_leaf_index).collect();
     indexes.dedup();
@@ -168,7 +178,10 @@ fn hash_changed_leaves(
         }
         groups.clear();
         for leaf_index in batch {
-            let mut group = checkpoint.read_unverified_group(*leaf_index);
+            let mut group = match reads {
+                LeafReads::Unverified => checkpoint.read_unverified_group(*leaf_index),
+                LeafReads::Verified => checkpoint.read_group(*leaf_index)?,
+            };
             shards.get_shard(0, *leaf_index).update_group(*leaf_index, &mut group);
             while let Some(change) = changes.next_if(|change| get_leaf_index(change) == *leaf_index) {
                 let replaced = std::mem::replace(&mut group[get_id(change) % GROUP_SIZE], change.account);
@@ -181,7 +194,7 @@ fn hash_changed_leaves(
             .map(|(group, leaf_index)| group[..GROUP_SIZE.min(account_count - leaf_index * GROUP_SIZE)].as_bytes());
         merkle::hash_many(HashTag::Leaf, inputs, &mut digests);
     }
-    (Level { indexes, digests }, balance_change, rekeyed_ids)
+    Ok((Level { indexes, digests }, balance_change, rekeyed_ids))
 }
 
 /// `node_count` is the length of the children's level in the whole tree.

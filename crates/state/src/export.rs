@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::File;
+use std::io::Read;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::atomic::Ordering;
@@ -29,6 +30,16 @@ impl ImportFile {
         match self {
             Self::Whole(checkpoint) => checkpoint.get_path(),
             Self::Temporary(path) => path,
+        }
+    }
+}
+
+fn compute_file_checksum(path: &Path) -> std::io::Result<u32> {
+    let (mut file, mut hasher, mut buffer) = (File::open(path)?, crc32fast::Hasher::new(), vec![0; WRITE_SPAN_BYTES]);
+    loop {
+        match file.read(&mut buffer)? {
+            0 => return Ok(hasher.finalize()),
+            length => hasher.update(&buffer[..length]),
         }
     }
 }
@@ -94,6 +105,23 @@ impl Checkpoint {
         shared.preloaded = None;
         self.is_import_expected.store(false, Ordering::Relaxed);
         file
+    }
+
+    /// Fails if `file` differs from the checkpoint. The next [`Self::prepare_import`] then returns a repaired or new file.
+    pub fn verify_import(self: &Arc<Self>, file: &ImportFile) -> Result<(), StateError> {
+        let path = file.get_path();
+        // The verified reads below repair a whole file, so they come second.
+        let actual = compute_file_checksum(path);
+        self.verify_metadata()?;
+        let mut expected = crc32fast::Hasher::new();
+        self.stream_bytes().try_for_each(|bytes| bytes.map(|bytes| expected.update(&bytes)))?;
+        let reason = match actual {
+            Ok(actual) if actual == expected.finalize() => return Ok(()),
+            Ok(_) => "it changed after it was verified".into(),
+            Err(error) => error.to_string(),
+        };
+        self.import_file.lock().file = Weak::new();
+        Err(StateError::InvalidCheckpoint { path: path.into(), reason })
     }
 
     /// Starts writing the file of the next [`Self::prepare_import`] in the background. That call reports any error.

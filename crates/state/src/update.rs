@@ -9,13 +9,13 @@ use qledger_types::{
 };
 
 use crate::block_changes::BlockChanges;
-use crate::delta::{Delta, SharedShard, get_id, split_changes};
+use crate::delta::{Delta, LeafReads, SharedShard, split_changes};
 use crate::invariants::{Baseline, check_named_accounts, check_supply};
 use crate::layout::MAX_ACCOUNTS;
 use crate::shard::SHARD_ACCOUNTS;
 use crate::state::{Head, build_top_levels};
 use crate::window::{WindowUpdate, Windows, group_by_expiry};
-use crate::{BlockInput, CertifiedState, Checkpoint, HoldTable, StateError, StateSummary};
+use crate::{BlockInput, CertifiedState, HoldTable, StateError, StateSummary};
 
 /// Stays valid while the state keeps its height, also if a new checkpoint becomes the base.
 pub(crate) struct Update {
@@ -33,10 +33,16 @@ impl CertifiedState {
     /// Checks that the outputs of a candidate for the next block lead to `state_root` and keep the invariants (V26).
     /// Changes nothing that readers see, but saves [`Self::apply_outputs`] its hashing.
     pub fn check_outputs(&self, block: &BlockInput, outputs: &Outputs, state_root: &Hash) -> Result<(), StateError> {
-        retry_after_repair(|| self.check_outputs_once(block, outputs, state_root))
+        retry_with_verified_reads(|reads| self.check_outputs_once(block, outputs, state_root, reads))
     }
 
-    fn check_outputs_once(&self, block: &BlockInput, outputs: &Outputs, state_root: &Hash) -> Result<(), StateError> {
+    fn check_outputs_once(
+        &self,
+        block: &BlockInput,
+        outputs: &Outputs,
+        state_root: &Hash,
+        reads: LeafReads,
+    ) -> Result<(), StateError> {
         let windows = self.shared.windows.lock();
         let (previous, holds) = self.get_holds();
         let get_replaced = |change: &HoldChange| holds.get_slot(change.slot_index.get() as usize).copied();
@@ -48,14 +54,12 @@ impl CertifiedState {
         };
         let (update, named_accounts) = self.workers.run_both(
             outputs.get_receipts().len(),
-            || self.prepare_update(&windows, block.height, outputs, state_root),
+            || self.prepare_update(&windows, block.height, outputs, state_root, reads),
             || check_named_accounts(block, outputs, &baseline),
         );
         let update = update?;
         let balance_change = update.deltas.iter().map(|delta| delta.balance_change).sum();
         if let Err(violation) = check_supply(block, outputs, &baseline, balance_change).and(named_accounts) {
-            // The new root does not cover the replaced balances, so damage to them would look like a violation.
-            verify_changed_leaves(&self.get_checkpoint(), outputs)?;
             return Err(StateError::Violation { height: block.height, violation });
         }
         *self.prepared.lock() = Some(update);
@@ -79,7 +83,8 @@ impl CertifiedState {
         let prepared = self.prepared.lock().take();
         let is_match =
             |update: &Update| update.summary.height == height && update.result == outputs.build_result(*state_root);
-        let prepare_update = || retry_after_repair(|| self.prepare_update(&windows, height, outputs, state_root));
+        let prepare_update =
+            || retry_with_verified_reads(|reads| self.prepare_update(&windows, height, outputs, state_root, reads));
         let Update { summary, shards, holds, top_levels, deltas, window_update, payments_update, .. } =
             prepared.filter(is_match).map_or_else(prepare_update, Ok)?;
         let checkpoint = self.get_checkpoint();
@@ -135,6 +140,7 @@ impl CertifiedState {
         height: Height,
         outputs: &Outputs,
         state_root: &Hash,
+        reads: LeafReads,
     ) -> Result<Update, StateError> {
         let (previous, checkpoint, mut shards, mut shard_roots, mut holds) = {
             let head = self.shared.head.read();
@@ -173,10 +179,12 @@ impl CertifiedState {
             Arc::make_mut(&mut shards).resize_with(shard_count, SharedShard::default);
             shard_roots.resize(shard_count, Hash::ZERO);
         }
-        let compute_delta = |run: &&[AccountChange]| Delta::compute(&checkpoint, &shards, run, account_count as usize);
-        let compute_deltas = || Arc::new(self.workers.map_items(&split_changes(outputs.get_changes()), compute_delta));
+        let compute_delta =
+            |run: &&[AccountChange]| Delta::compute(&checkpoint, &shards, run, account_count as usize, reads);
+        let compute_deltas = || self.workers.map_items(&split_changes(outputs.get_changes()), compute_delta);
         let (window_updates, deltas) =
             self.workers.run_both(outputs.get_receipts().len(), prepare_windows, compute_deltas);
+        let deltas = Arc::new(deltas.into_iter().collect::<Result<Vec<_>, _>>()?);
         let (window_update, payments_update) = window_updates.map_err(reject)?;
         let auxiliary = outputs.get_summary().map(|summary| AuxiliaryState {
             window_root: window_update.window_root,
@@ -189,23 +197,16 @@ impl CertifiedState {
         let top_levels = build_top_levels(shard_roots);
         let accounts_root = merkle::seal_root(HashTag::Accounts, account_count, &top_levels[top_levels.len() - 1][0]);
         let summary = StateSummary::new(height, account_count, accounts_root, window_update.window_root, auxiliary)
-            .check_root(state_root);
-        if summary.is_err() {
-            // The root covers every byte that the deltas read, so only a mismatch needs the checksums.
-            verify_changed_leaves(&checkpoint, outputs)?;
-        }
+            .check_root(state_root)?;
         let result = outputs.build_result(*state_root);
-        Ok(Update { result, summary: summary?, shards, holds, top_levels, deltas, window_update, payments_update })
+        Ok(Update { result, summary, shards, holds, top_levels, deltas, window_update, payments_update })
     }
 }
 
-/// A refusal can result from a damaged leaf that [`verify_changed_leaves`] or another thread has repaired since.
-fn retry_after_repair<T>(attempt: impl Fn() -> Result<T, StateError>) -> Result<T, StateError> {
-    attempt().or_else(|_| attempt())
-}
-
-fn verify_changed_leaves(checkpoint: &Checkpoint, outputs: &Outputs) -> Result<(), StateError> {
-    outputs.get_changes().iter().try_for_each(|change| checkpoint.read_group(get_id(change) / GROUP_SIZE).map(drop))
+/// The root and the supply cover every byte that an update reads, so only a refusal needs the checksums. The second
+/// attempt uses only verified copies, so no damage can cause its refusal.
+fn retry_with_verified_reads<T>(attempt: impl Fn(LeafReads) -> Result<T, StateError>) -> Result<T, StateError> {
+    attempt(LeafReads::Unverified).or_else(|_| attempt(LeafReads::Verified))
 }
 
 /// Checks the indexes of a list's changes as E17 and V23 require.

@@ -21,6 +21,7 @@ pub const CHECKPOINT_DIRECTORY: &str = "checkpoints";
 pub const INDEX_DIRECTORY: &str = "index";
 pub const PRUNED_PAYMENT_DIRECTORY: &str = "pruned-payments";
 const DOWNLOAD_DIRECTORY: &str = "download";
+const DISPUTED_BLOCK_FILE: &str = "disputed-block";
 const FORMAT_FILE: &str = "format";
 const FORMAT_MAGIC: &[u8; 8] = b"QLEDGERD";
 const IDENTITY_BYTES: usize = 48;
@@ -163,7 +164,23 @@ impl DataDirectory {
         }
     }
 
+    /// Removes the records from which the lost block at `height` would be proposed again.
+    pub fn abandon_block(&self, height: qledger_types::Height) -> Result<()> {
+        let (mut file, mut record) = crate::SignerFile::open(self)?;
+        let finalized_height = record.parent.as_ref().map_or(0, |parent| parent.header.height);
+        if finalized_height > height {
+            return Err(StorageError::InvalidInput(format!(
+                "the signer has seen block {finalized_height} finalized, expected at most {height}"
+            )));
+        }
+        record.abandon_height(height);
+        file.write_record(&record)?;
+        let path = self.path.join(DISPUTED_BLOCK_FILE);
+        crate::files::allow_missing(fs::remove_file(&path)).map_write_error(&path)?;
+        File::open(&self.path).and_then(|directory| directory.sync_all()).map_write_error(&self.path)
+    }
+
     pub fn open_disputed_block(&self) -> Result<(RecordFile<DisputedBlock>, Option<DisputedBlock>)> {
-        RecordFile::open(self.path.join("disputed-block"))
+        RecordFile::open(self.path.join(DISPUTED_BLOCK_FILE))
     }
 }

@@ -9,6 +9,7 @@ use qledger_storage::StorageError;
 use qledger_types::{Height, PublicKey};
 use tokio::time::Instant;
 
+use crate::TransferBudget;
 use crate::protocol::{BLOCK_RANGE_BYTES, Failure, MAX_BLOCK_BYTES, Request, encode_block_range};
 use crate::transport::{HISTORY_TIMEOUT_MS, Transport, request_payload};
 
@@ -72,14 +73,14 @@ fn decode_range(payload: &Bytes, index: u32) -> Result<(usize, Bytes), Failure> 
     }
 }
 
-/// Returns the encoded block that `peer` holds at `height`. `timeout_ms` covers all its ranges.
+/// Returns the encoded block that `peer` holds at `height`. `timeout_ms` applies to each range.
 pub async fn request_block_bytes(
     transport: &impl Transport,
     peer: PublicKey,
     height: Height,
     timeout_ms: u64,
 ) -> Result<Bytes, Failure> {
-    let request_range = |index| async move {
+    let retry_range = |index| async move {
         loop {
             match request_payload(transport, peer, Request::Block { height, index }, timeout_ms).await {
                 // A `Busy` response must not discard the ranges that have arrived.
@@ -90,30 +91,34 @@ pub async fn request_block_bytes(
             }
         }
     };
-    let request_ranges = async {
-        let (block_length, first_range) = request_range(0).await?;
-        let limit = transport.get_max_block_bytes(peer, height);
-        // Not `Invalid`: an honest peer's block can exceed a limit below `MAX_BLOCK_BYTES`.
-        if block_length > limit {
-            return Err(Failure::Unavailable(format!("the block has {block_length} bytes, and the limit is {limit}")));
-        }
-        if block_length == first_range.len() {
-            return Ok(first_range);
-        }
-        let mut block = Vec::from(first_range);
-        let indexes = stream::iter(1..block_length.div_ceil(BLOCK_RANGE_BYTES) as u32);
-        let mut ranges = indexes.map(request_range).buffered(MAX_RANGES_IN_FLIGHT).boxed();
-        while let Some((length, range)) = ranges.next().await.transpose()? {
-            // Not `Invalid`: a repair can replace the peer's copy by one with another certificate.
-            if length != block_length {
-                return Err(Failure::Unavailable(format!("the block length changed from {block_length} to {length}")));
-            }
-            block.extend_from_slice(&range);
-        }
-        Ok(block.into())
+    let request_range = |index| async move {
+        let result = tokio::time::timeout(Duration::from_millis(timeout_ms), retry_range(index)).await;
+        result.map_err(|_| Failure::Timeout(timeout_ms))?
     };
-    let result = tokio::time::timeout(Duration::from_millis(timeout_ms), request_ranges).await;
-    result.map_err(|_| Failure::Timeout(timeout_ms))?
+    let own_budget = TransferBudget::default();
+    let budget = transport.get_transfer_budget(height).unwrap_or(&own_budget);
+    let (block_length, first_range) =
+        budget.reserve_bytes(BLOCK_RANGE_BYTES).await.receive_bytes(BLOCK_RANGE_BYTES, request_range(0)).await?;
+    let limit = transport.get_max_block_bytes(peer, height);
+    // Not `Invalid`: an honest peer's block can exceed a limit below `MAX_BLOCK_BYTES`.
+    if block_length > limit {
+        return Err(Failure::Unavailable(format!("the block has {block_length} bytes, and the limit is {limit}")));
+    }
+    if block_length == first_range.len() {
+        return Ok(first_range);
+    }
+    let mut reservation = budget.reserve_bytes(block_length - first_range.len()).await;
+    let mut block = Vec::from(first_range);
+    let indexes = stream::iter(1..block_length.div_ceil(BLOCK_RANGE_BYTES) as u32);
+    let mut ranges = indexes.map(request_range).buffered(MAX_RANGES_IN_FLIGHT).boxed();
+    while let Some((length, range)) = reservation.receive_bytes(BLOCK_RANGE_BYTES, ranges.next()).await.transpose()? {
+        // Not `Invalid`: a repair can replace the peer's copy by one with another certificate.
+        if length != block_length {
+            return Err(Failure::Unavailable(format!("the block length changed from {block_length} to {length}")));
+        }
+        block.extend_from_slice(&range);
+    }
+    Ok(block.into())
 }
 
 #[cfg(test)]

@@ -5,10 +5,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use qledger_types::{FinalizedBlock, Height, Membership, PublicKey};
 
+use crate::TransferBudget;
 use crate::block_ranges::request_block_bytes;
 use crate::protocol::{Failure, MAX_BLOCK_BYTES, Request, decode_payload};
 
-/// Lets a full block cross 100 Mbit/s.
+/// For one response, while several others share a link of 100 Mbit/s.
 pub(crate) const HISTORY_TIMEOUT_MS: u64 = 10_000;
 
 pub trait Transport: Send + Sync + 'static {
@@ -21,6 +22,11 @@ pub trait Transport: Send + Sync + 'static {
     /// The limit for the encoded block at `height` from `peer`.
     fn get_max_block_bytes(&self, _peer: PublicKey, _height: Height) -> usize {
         MAX_BLOCK_BYTES
+    }
+
+    /// The budget that a transfer of the block at `height` shares with others.
+    fn get_transfer_budget(&self, _height: Height) -> Option<&TransferBudget> {
+        None
     }
 
     /// A state sync verified a later membership, whose validators are worth connecting to.

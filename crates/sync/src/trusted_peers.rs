@@ -47,6 +47,10 @@ impl<T: Transport> Transport for TrustedPeers<T> {
         self.transport.get_max_block_bytes(peer, height)
     }
 
+    fn get_transfer_budget(&self, height: Height) -> Option<&crate::TransferBudget> {
+        self.transport.get_transfer_budget(height)
+    }
+
     fn update_membership(&self, membership: &Membership) {
         self.transport.update_membership(membership);
     }

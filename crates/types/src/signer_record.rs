@@ -33,6 +33,21 @@ pub struct SignerRecord {
 }
 
 impl SignerRecord {
+    /// Removes the lock at `height`, and the finality of that height. The used slots stay closed.
+    pub fn abandon_height(&mut self, height: Height) {
+        self.lock.take_if(|lock| lock.certificate.height >= height);
+        if let Some(parent) = self.parent.take_if(|parent| parent.header.height >= height) {
+            // The signer follows the chain from genesis again, and abstains until its peers have stated their rounds.
+            let (used_height, used_round) = self.used_slot;
+            *self = Self {
+                used_slot: (height, parent.certificate.round.max(if used_height == height { used_round } else { 0 })),
+                skip_first_round_through: self.skip_first_round_through.max(used_height),
+                declaration: self.declaration.take(),
+                ..Self::default()
+            };
+        }
+    }
+
     /// Decodes a version 2 record, which could hold a proposal that was signed before its parent was final. Round 0 of
     /// that proposal's height is closed.
     pub fn decode_version_2(mut bytes: &[u8]) -> std::io::Result<Self> {

@@ -103,3 +103,15 @@ fn reads_are_answered_during_a_dispute() {
         }
     }
 }
+
+/// Every quorum needs the last validator, which proposes in one of 24 rounds.
+#[test]
+fn test_bug_411_late_clock_of_a_needed_validator_delays_blocks_by_its_offset() {
+    for outcome in run_schedules(|scenario| {
+        scenario.stakes = (0..24).map(|id| (if id == 23 { 2 } else { id % 2 }, 1)).collect();
+        scenario.heal_ms = 120_000;
+        scenario.script = vec![(0, ScriptedFault::SetClocks { nodes: vec![23], skew_ms: -6000 })];
+    }) {
+        assert!(outcome.coverage.get_count(Counter::FinalizedBlocks) >= 18, "{:?}", outcome.coverage);
+    }
+}

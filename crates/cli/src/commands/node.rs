@@ -32,7 +32,7 @@ pub enum Command {
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
     },
-    /// Let a validator that lost its disk vote during a halt, although some validators have not answered it
+    /// Let a validator that restarted or lost its disk vote during a halt, although some validators have not answered it
     ///
     /// For the next two blocks, the validator counts as Byzantine stake. See docs/halt-runbook.md.
     Rejoin {
@@ -41,15 +41,36 @@ pub enum Command {
         #[arg(long, value_name = "FILE")]
         operator_key: PathBuf,
     },
+    /// Remove the lock on a block whose every copy is lost from a stopped node or remote signer
+    ///
+    /// The block may be final, so all operators must agree first. See docs/halt-runbook.md.
+    AbandonBlock {
+        #[arg(long, value_name = "FILE", env = "QLEDGER_GENESIS")]
+        genesis: PathBuf,
+        #[arg(long, value_name = "DIR")]
+        data_dir: PathBuf,
+        /// The block's height, which is one above the height that `status` shows
+        #[arg(long, value_parser = clap::value_parser!(u64).range(1..))]
+        height: u64,
+    },
 }
 
 pub fn run_command(command: Command) -> Result<ExitCode> {
     match command {
         Command::Run { config } => qledger_node::run(Config::load(&config)?).map_err(mark_pin_error)?,
+        Command::AbandonBlock { genesis, data_dir, height } => abandon_block(&genesis, &data_dir, height)?,
         Command::Check { config } => check_config(&config)?,
         Command::Rejoin { config, operator_key } => permit_rejoin(&Config::load(&config)?, &open_key(&operator_key)?)?,
     }
     Ok(ExitCode::SUCCESS)
+}
+
+fn abandon_block(genesis_path: &Path, path: &Path, height: u64) -> Result<()> {
+    let chain_id = crate::files::read_genesis(genesis_path)?.compute_chain_id();
+    ensure!(DataDirectory::is_initialized(path), "{} is no data directory", path.display());
+    DataDirectory::open(path, chain_id)?.abandon_block(height)?;
+    print_line!("{} holds no lock at height {height}", path.display());
+    Ok(())
 }
 
 fn check_config(path: &Path) -> Result<()> {
@@ -99,7 +120,7 @@ fn permit_rejoin(config: &Config, operator_key: &dyn SigningKey) -> Result<()> {
     let admin = AdminClient::new(&config.data_dir);
     let mut status = admin.get_status()?;
     let validator = status.validator.context("the node is no validator")?;
-    ensure!(status.is_abstaining, "validator {validator} is not abstaining, so it needs no rejoin");
+    ensure!(!status.is_signer_active, "validator {validator} is not abstaining or recovering, so it needs no rejoin");
     let (mut permitted_height, mut deadline) = (None, Instant::now() + REJOIN_TIMEOUT);
     while !status.is_signer_active {
         let height = status.height + 1;

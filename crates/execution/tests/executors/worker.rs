@@ -1,7 +1,7 @@
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use qledger_execution::{ChainSource, ExecutorProcess, Program, StateExport, Worker, WorkerOptions};
 use qledger_replica::{Event, ExecutionRequest, ExecutorId};
 use qledger_types::WriteSet;
@@ -80,7 +80,7 @@ impl ChainSource for Chain {
             checkpoint_path: self.directory.path().join("checkpoint"),
             checkpoint_height: 0,
             checkpoint_root: self.state_roots[0],
-            pin: Box::new(()),
+            verify_file: Box::new(|| Ok(())),
             write_set: WriteSet::merge_outputs(self.state_height, applied),
             state_root: self.state_roots[self.state_height as usize],
         })
@@ -100,8 +100,8 @@ impl ChainSource for Chain {
         Ok(None)
     }
 
-    fn load_batch(&self, hash: &Hash) -> Result<Arc<Batch>> {
-        self.batches.iter().find(|batch| batch.compute_hash() == *hash).cloned().context("unknown batch")
+    fn load_batch(&self, hash: &Hash) -> Result<Option<Arc<Batch>>> {
+        Ok(self.batches.iter().find(|batch| batch.compute_hash() == *hash).cloned())
     }
 }
 

@@ -39,7 +39,11 @@ fn load_disputed_block(source: &LedgerSource, status: &ReplicaStatus) -> Result<
             time_ms: request.time_ms,
             settings: request.settings.clone(),
             block_hash: request.block_hash,
-            batches: request.batches.iter().map(|hash| source.load_batch(hash)).collect::<Result<_>>()?,
+            batches: request
+                .batches
+                .iter()
+                .map(|hash| source.load_batch(hash)?.with_context(|| format!("batch {hash} is missing or damaged")))
+                .collect::<Result<_>>()?,
             votes: status.current_votes.clone(),
         });
     }

@@ -1,6 +1,6 @@
 //! Takes a block from its proposal to a result: fetch its batches, sync them and execute it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use qledger_consensus::BlockStatus;
@@ -62,6 +62,15 @@ impl Execution {
         let attempt = (block_hash, last_ordinal);
         !self.candidates.resolved.contains_key(&block_hash)
             && self.candidates.last_attempt.replace(attempt) != Some(attempt)
+    }
+
+    /// The blocks that include one of the lost batches `hashes` must be resolved and requested again.
+    pub fn forget_batches(&mut self, hashes: &BTreeSet<Hash>) {
+        let has_lost_batch = |resolved: &Resolved| resolved.request.batches.iter().any(|hash| hashes.contains(hash));
+        let affected =
+            self.candidates.resolved.extract_if(.., |_, resolved| resolved.as_ref().is_some_and(has_lost_batch));
+        affected.for_each(|(block_hash, _)| self.executors.cancel_request(&block_hash));
+        self.candidates.last_attempt = None;
     }
 
     /// Does nothing until the block's cut is resolved.

@@ -330,6 +330,10 @@ impl Executors {
         }
     }
 
+    pub fn cancel_request(&mut self, block_hash: &Hash) {
+        self.processes.values_mut().for_each(|process| _ = process.requested.take_if(|hash| hash == block_hash));
+    }
+
     /// The outputs of an executor that disagrees with `value`. [`Self::request_execution`] asks for missing ones.
     pub fn poll_differing_outputs(&mut self, value: &Value) -> Option<(ImplementationId, Arc<Outputs>)> {
         let process = self.processes.values_mut().find(|process| process.has_other_result(value))?;

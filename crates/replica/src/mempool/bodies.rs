@@ -31,7 +31,7 @@ impl Mempool {
     /// limit of one, because a cut after the finality of `parent` takes more.
     pub fn build_cut_after(&mut self, context: &Context, parent: &ChainTip) -> Option<Vec<LaneCut>> {
         let own_head = LaneCut { lane: context.validator?, tip: self.get_own_head(context) };
-        let mut cut = self.cuts.build_cut(View::new(context, &self.lanes, &self.load), own_head).lanes;
+        let mut cut = self.cuts.build_cut(View::new(context, &self.lanes, &self.load), own_head, 0).lanes;
         let free_count = self.lanes.get_cut_limit().saturating_sub(self.count_through(&context.tip, &cut));
         cut.retain(|cut| {
             let base = parent.registry.progress.lane_tips.get(usize::from(cut.lane));

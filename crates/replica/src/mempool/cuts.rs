@@ -87,19 +87,19 @@ impl Cuts {
             }
             self.next_cut_check_ms = outbox.timers.start_timer(Timer::FullCutCheck, FULL_CUT_INTERVAL_MS);
         }
-        let cut = self.build_cut(view, own_head);
+        let cut = self.build_cut(view, own_head, round.failed_block_count);
         (is_due || cut.is_full).then_some(cut.lanes)
     }
 
-    pub fn build_cut(&mut self, view: View, own_head: LaneCut) -> Cut {
+    pub fn build_cut(&mut self, view: View, own_head: LaneCut, failed_block_count: u32) -> Cut {
         let View { context, pacing, .. } = view;
         // A proposer is sent reports from one height ahead.
         self.reports.remove_reports_below(context.tip.height);
         let max_arrival_ms = context.now.monotonic_ms.saturating_sub(pacing.min_batch_age_ms);
-        self.build_cut_before(view, own_head, max_arrival_ms)
+        self.build_cut_before(view, own_head, max_arrival_ms, failed_block_count)
     }
 
-    fn build_cut_before(&self, view: View, own_head: LaneCut, max_arrival_ms: u64) -> Cut {
+    fn build_cut_before(&self, view: View, own_head: LaneCut, max_arrival_ms: u64, failed_block_count: u32) -> Cut {
         let membership = view.context.get_membership();
         let returns = self.return_ends_ms.iter().filter(|(_, end_ms)| view.context.now.monotonic_ms < **end_ms);
         let mut returning_lanes: BTreeSet<_> = returns.map(|(lane, _)| *lane).collect();
@@ -112,7 +112,13 @@ impl Cuts {
         }
         let connected_ids = view.context.peers.list_validators().map(|(_, id, _)| id);
         let expected_reporters = &Vec::from_iter(connected_ids.filter(|id| !returning_lanes.contains(id)));
-        let limits = CutLimits { max_arrival_ms, own_head, returning_lanes: &returning_lanes, expected_reporters };
+        let limits = CutLimits {
+            max_arrival_ms,
+            own_head,
+            returning_lanes: &returning_lanes,
+            expected_reporters,
+            failed_block_count,
+        };
         self.reports.build_cut(membership, view.lanes, limits)
     }
 
@@ -125,7 +131,7 @@ impl Cuts {
             return false;
         }
         let margin_ms = OMISSION_MARGIN_MS.saturating_add(pacing.fetch_delay_ms);
-        let cut = self.build_cut_before(view, own_head, compute_tip_time_ms(context).saturating_sub(margin_ms));
+        let cut = self.build_cut_before(view, own_head, compute_tip_time_ms(context).saturating_sub(margin_ms), 0);
         cut.lanes.iter().any(|cut| cut.lane != own_head.lane)
     }
 

@@ -231,6 +231,7 @@ pub(super) struct Fetches {
     active: BTreeMap<(Purpose, ValidatorId), Fetch>,
     /// The block that the fetches with [`Purpose::Block`] are for.
     block_hash: Option<Hash>,
+    block_cut: Vec<LaneCut>,
     block_deadline_ms: Option<u64>,
     /// That block's tips of the lanes that were incomplete.
     incomplete_tips: Vec<LaneCut>,
@@ -240,9 +241,10 @@ pub(super) struct Fetches {
 }
 
 impl Fetches {
-    /// Cancels the fetches for any other block.
-    pub fn select_block(&mut self, block_hash: Option<Hash>) {
-        if std::mem::replace(&mut self.block_hash, block_hash) != block_hash {
+    /// Cancels the fetches for any other cut. A disputed block has another hash in each round, and its fetches continue.
+    pub fn select_block(&mut self, block_hash: Option<Hash>, cut: &[LaneCut]) {
+        if std::mem::replace(&mut self.block_hash, block_hash) != block_hash && self.block_cut != cut {
+            self.block_cut = cut.to_vec();
             self.active.retain(|(purpose, _), _| *purpose != Purpose::Block);
         }
     }
@@ -271,7 +273,7 @@ impl Fetches {
             let wait_ms = view.pacing.fetch_delay_ms.saturating_add(NEAR_REPLY_MS);
             self.block_deadline_ms = Some(view.context.now.monotonic_ms.saturating_add(wait_ms));
         }
-        self.select_block(Some(block_hash));
+        self.select_block(Some(block_hash), cut);
         for cut in missing {
             self.start_fetch(view, Purpose::Block, cut.lane, cut.tip);
         }

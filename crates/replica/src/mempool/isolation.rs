@@ -101,7 +101,7 @@ impl Isolation {
     /// Moves the intake that is due into the own lane.
     pub fn release_intake(&mut self, context: &Context, outbox: &mut Outbox, sealer: &mut Sealer) {
         let (now_ms, mut release_count) = (context.now.monotonic_ms, self.deferred.get_count());
-        if self.count_held() > 0 && !sealer.is_stopping && context.validator.is_some() {
+        if self.count_held() > 0 && !sealer.is_closing() && context.validator.is_some() {
             // A new membership can end an isolation without a connection.
             self.is_isolated = self.is_isolated && is_isolated(context);
             if self.is_isolated || !outbox.timers.poll_timer(Timer::Forward, self.next_release_ms) {

@@ -31,6 +31,7 @@ pub(super) fn build_bandwidth_quota(rate_per_second: u64) -> Quota {
 pub(super) struct Sealer {
     pub is_caught_up: bool,
     pub is_stopping: bool,
+    pub has_pending_key_change: bool,
     queue: SealQueue,
     /// The next batch's transactions, from the first request for its signature until it is stored.
     unsigned_payload: Option<Arc<Records<Transaction>>>,
@@ -54,6 +55,11 @@ pub(super) struct Sealer {
 }
 
 impl Sealer {
+    /// Whether the lane refuses forwards and seals all intake at once.
+    pub fn is_closing(&self) -> bool {
+        self.is_stopping || self.has_pending_key_change
+    }
+
     pub fn count_queued(&self) -> u64 {
         self.queue.get_count().saturating_add(self.unsigned_payload.as_ref().map_or(0, |payload| payload.len() as u64))
     }
@@ -88,7 +94,7 @@ impl Sealer {
     /// Whether the lane, with `reserved_count` more transactions, has capacity beyond what it keeps for local clients.
     fn is_open(&self, view: View, reserved_count: u64) -> bool {
         let unsealed_count = self.count_queued().saturating_add(reserved_count);
-        !self.is_stopping
+        !self.is_closing()
             && view.context.validator.is_some_and(|lane| view.lanes.accepts_forwards(lane, unsealed_count))
     }
 
@@ -147,7 +153,7 @@ impl Sealer {
         if self.unsigned_payload.is_none() {
             if self.queue.get_count() < MAX_BATCH_TRANSACTIONS as u64 {
                 let seal_ms = self.last_seal_ms.saturating_add(view.pacing.seal_interval_ms);
-                if !self.is_stopping && !outbox.timers.poll_timer(Timer::Seal, seal_ms) {
+                if !self.is_closing() && !outbox.timers.poll_timer(Timer::Seal, seal_ms) {
                     return;
                 }
                 self.last_seal_ms = view.context.now.monotonic_ms;

@@ -26,11 +26,17 @@ fn sign_statement(validator: ValidatorId, nonce: Hash, round: Round) -> Signed<R
 
 #[test]
 fn statement_needs_the_current_nonce_and_its_senders_signature() {
-    let (context, _, mut recovery) = start_recovery();
+    let (context, mut outbox, mut recovery) = start_recovery();
     let forged = Signed { signature: sign_statement(1, Hash::ZERO, 0).signature, ..sign_statement(0, Hash::ZERO, 0) };
-    assert!(recovery.receive_statement(&context, context.get_key(0), forged).is_err());
-    assert!(recovery.receive_statement(&context, context.get_key(0), sign_statement(1, Hash::ZERO, 0)).is_err());
-    assert!(recovery.receive_statement(&context, context.get_key(0), sign_statement(0, Hash([1; 32]), 0)).is_ok());
+    assert!(recovery.receive_statement(&context, &mut outbox, context.get_key(0), forged).is_err());
+    assert!(
+        recovery.receive_statement(&context, &mut outbox, context.get_key(0), sign_statement(1, Hash::ZERO, 0)).is_ok()
+    );
+    assert!(
+        recovery
+            .receive_statement(&context, &mut outbox, context.get_key(0), sign_statement(0, Hash([1; 32]), 0))
+            .is_ok()
+    );
     assert!(recovery.attempt.statements.is_empty());
 }
 
@@ -39,7 +45,12 @@ fn false_round_delays_the_proof_and_only_its_author_is_asked_again() {
     let (context, mut outbox, mut recovery) = start_recovery();
     for (validator, round) in [(0, 0), (1, 0), (2, Round::MAX)] {
         recovery
-            .receive_statement(&context, context.get_key(validator), sign_statement(validator, Hash::ZERO, round))
+            .receive_statement(
+                &context,
+                &mut outbox,
+                context.get_key(validator),
+                sign_statement(validator, Hash::ZERO, round),
+            )
             .unwrap();
     }
     let queries = collect_effects(&context, |outbox| recovery.send_queries(&context, outbox, None));
@@ -59,4 +70,20 @@ fn repeated_query_needs_a_signature_only_after_the_status_has_changed() {
     assert!(recovery.receive_query(&context, &mut outbox, peer, Hash([1; 32])).is_some());
     recovery.set_status(&context, &mut outbox, Some(Status { round: 1, ..build_signer_status(State::Recovering) }));
     assert!(recovery.receive_query(&context, &mut outbox, peer, Hash::ZERO).is_some());
+}
+
+#[test]
+fn repeated_query_of_an_observer_is_relayed_once_per_interval_and_responder() {
+    let (context, _, mut recovery) = start_recovery();
+    let (observer, nonce) = (derive_validator_key(9).get_public_key(), Hash([9; 32]));
+    let query_counts = [(); 3].map(|()| {
+        collect_effects(&context, |outbox| drop(recovery.receive_query(&context, outbox, observer, nonce))).len()
+    });
+    assert_eq!(query_counts, [0, 1, 0]);
+    let forged = Signed { signature: sign_statement(0, nonce, 0).signature, ..sign_statement(1, nonce, 0) };
+    let answer_counts = [sign_statement(0, nonce, 0), sign_statement(0, nonce, 1), forged].map(|statement| {
+        let peer = statement.responder;
+        collect_effects(&context, |outbox| recovery.receive_statement(&context, outbox, peer, statement).unwrap()).len()
+    });
+    assert_eq!(answer_counts, [1, 0, 0]);
 }

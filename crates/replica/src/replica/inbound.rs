@@ -255,9 +255,11 @@ impl Replica {
 
     fn route_recovery_answer(&mut self, peer: PublicKey, answer: RecoveryAnswer) -> Result<(), InvalidInput> {
         let RecoveryAnswer { statement, latest_vote } = answer;
-        self.record_claim(peer, statement.height.saturating_sub(1), statement.round, statement.lock_round);
+        if statement.responder == peer {
+            self.record_claim(peer, statement.height.saturating_sub(1), statement.round, statement.lock_round);
+        }
         latest_vote.into_iter().for_each(|vote| self.observe_own_vote(vote));
-        self.recovery.receive_statement(&self.context, peer, statement)
+        self.recovery.receive_statement(&self.context, &mut self.outbox, peer, statement)
     }
 
     pub(super) fn route_findings(&mut self) {

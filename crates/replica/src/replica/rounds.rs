@@ -16,6 +16,8 @@ use crate::signing::Purpose;
 /// C7: for this many rounds after a dispute certificate, its block is proposed even without the batches. Its prevoters
 /// have synced them, but their disks can be restored from backups, and a block without a quorum need not be kept.
 const DISPUTE_FETCH_ROUND_COUNT: qledger_types::Round = 8;
+/// The rounds before the rotation of all proposers starts (C5).
+const ROTATION_MARGIN_ROUND_COUNT: qledger_types::Round = 4;
 
 impl Replica {
     /// Takes one step in the current round, and returns whether there was one.
@@ -34,6 +36,7 @@ impl Replica {
         }
         let status = self.signer.poll_idle_status(&mut self.outbox, Purpose::Consensus);
         let role = status.and_then(|status| self.consensus.get_role(&self.context, &status, self.execution.can_vote()));
+        let role = role.map(|(id, role)| (id, if self.must_decline_turn(role) { Role::Skipping } else { role }));
         if matches!(role, Some((_, Role::Voting { .. })))
             && self.consensus.must_propose(&self.context)
             && let Some(block) = self.select_block_to_propose()
@@ -54,6 +57,19 @@ impl Replica {
             role,
             self.execution.get_vote_declaration(&self.context),
         )
+    }
+
+    /// C20: an absent validator may hold a proposal of this slot from before a rejoin. The turn is taken only if no other
+    /// proposer's block had a supermajority's prevotes for a whole rotation, as when all validators have rejoined.
+    fn must_decline_turn(&self, role: Role) -> bool {
+        let Some(permitted_round) = self.recovery.find_permitted_round(self.context.get_height()) else { return false };
+        let votes = self.consensus.get_votes();
+        let valid_round = votes.get_valid().map(|valid| valid.certificate.round);
+        let prevoted_round = valid_round.max(votes.get_disputed().map(|disputed| disputed.round));
+        let idle_count = votes.get_round().saturating_sub(permitted_round.max(prevoted_round.unwrap_or(0)));
+        matches!(role, Role::Voting { .. })
+            && self.consensus.must_propose(&self.context)
+            && idle_count.saturating_sub(ROTATION_MARGIN_ROUND_COUNT) as usize <= self.context.peers.count_members()
     }
 
     /// C7. Pending operations wait for the regular proposal, because they are checked against the finalized tip.

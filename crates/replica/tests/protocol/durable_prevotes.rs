@@ -74,3 +74,25 @@ fn execution_overlaps_the_batch_sync() {
     });
     assert_eq!(effect_names, ["SyncBatches", "Execute"]);
 }
+
+#[test]
+fn test_bug_407_lost_batch_is_fetched_and_synced_before_the_prevote() {
+    let mut fixture = Fixture::boot_validator(2, Options::default());
+    let choice = Choice::Value(compute_value(&propose_batch(&mut fixture)));
+    let stored = fixture.take_effects(|effect| match effect {
+        Effect::StoreBatch { batch, .. } => Some(batch),
+        _ => None,
+    });
+    fixture.deliver_event(Event::BatchesLost(vec![stored[0].compute_hash()]));
+    fixture.deliver_event(Event::BatchesSynced { ordinal: 1 });
+    fixture.advance_time(300);
+    let requested = fixture.take_effects(|effect| match effect {
+        Effect::Send { message: Message::BatchRequest(request), .. } => Some(request.batches[0].hash),
+        _ => None,
+    });
+    assert_eq!(requested.first(), Some(&stored[0].compute_hash()));
+    fixture.deliver_message(3, Message::Batch(Arc::clone(&stored[0])));
+    assert_eq!(take_choices(&mut fixture), []);
+    fixture.deliver_event(Event::BatchesSynced { ordinal: 2 });
+    assert_eq!(take_choices(&mut fixture), [(Phase::Prevote, choice)]);
+}

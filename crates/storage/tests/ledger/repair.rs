@@ -119,3 +119,23 @@ fn the_prepared_import_file_outlives_the_start() {
         assert!(fs::read(file.get_path()).unwrap() == chain.state.encode_checkpoint());
     }
 }
+
+#[test]
+fn damaged_import_file_is_detected_and_replaced() {
+    let chain = Chain::new(48);
+    let whole = Node::new();
+    let mut options = whole.build_options(&chain);
+    (options.settings.scrub_interval_ms, options.settings.scrub_bytes_per_second) = (5, 2_000_000_000);
+    let ledger = Ledger::open(options).unwrap();
+    wait_until("the parity is written", || whole.build_path("checkpoints/000000000000.state.parity").exists());
+    drop(ledger);
+    // A whole checkpoint is imported directly, and a manifest through a temporary file.
+    for node in [whole, create_node(&chain).0] {
+        let ledger = node.open_ledger(&chain);
+        let checkpoint = ledger.get_state().get_checkpoint();
+        let file = checkpoint.prepare_import().unwrap();
+        flip_bit(file.get_path(), KEY_OFFSET);
+        assert!(checkpoint.verify_import(&file).is_err());
+        checkpoint.verify_import(&checkpoint.prepare_import().unwrap()).unwrap();
+    }
+}

@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use qledger_sync::protocol::{
     BLOCK_RANGE_BYTES, Failure, MAX_BLOCK_BYTES, MAX_RESPONSE_BYTES, Request, Status, encode_block_range,
     encode_response,
 };
-use qledger_sync::request_block_bytes;
+use qledger_sync::{TransferBudget, Transport, request_block_bytes};
 use qledger_types::{MAX_VALIDATORS, MembershipTransition, PublicKey, encode};
 
 use crate::fixture::*;
@@ -91,4 +92,54 @@ fn largest_transition_fits_one_response() {
     certified.certificate.endorsements = vec![certified.certificate.endorsements[0].clone(); MAX_VALIDATORS];
     let response = encode_response(Status::Found, &encode(&vec![MembershipTransition { certified, membership }]));
     assert!((BLOCK_RANGE_BYTES..=MAX_RESPONSE_BYTES).contains(&response.len()), "{} bytes", response.len());
+}
+
+const FULL_BLOCK_BYTES: usize = 11 * BLOCK_RANGE_BYTES;
+
+/// Serves full blocks over a link of 100 Mbit/s that all responses share equally. Peer 1 sends only range 0.
+#[derive(Default)]
+struct LimitedLink {
+    link: tokio::sync::Mutex<()>,
+    budget: TransferBudget,
+}
+
+impl Transport for LimitedLink {
+    fn list_peers(&self) -> Vec<PublicKey> {
+        vec![build_peer_key(0), build_peer_key(1)]
+    }
+
+    async fn request(&self, peer: PublicKey, request: Vec<u8>) -> Result<bytes::Bytes, String> {
+        if peer == build_peer_key(1) && request != (Request::Block { height: 1, index: 0 }).encode_bytes() {
+            std::future::pending::<()>().await;
+        }
+        for _ in 0..16 {
+            let _link = self.link.lock().await;
+            tokio::time::sleep(Duration::from_millis(21)).await;
+        }
+        Ok(build_range_response(FULL_BLOCK_BYTES, BLOCK_RANGE_BYTES).into())
+    }
+
+    fn get_transfer_budget(&self, _: qledger_types::Height) -> Option<&TransferBudget> {
+        Some(&self.budget)
+    }
+}
+
+/// Fetches a block from each of `peers` at once. Returns the second in which each fetch succeeded.
+async fn measure_fetch_seconds(peers: &[PublicKey]) -> Vec<Option<u64>> {
+    let (link, start_time) = (LimitedLink::default(), tokio::time::Instant::now());
+    let fetch_block = async |peer: &PublicKey| {
+        request_block_bytes(&link, *peer, 1, 10_000).await.ok().map(|_| start_time.elapsed().as_secs())
+    };
+    futures_util::future::join_all(peers.iter().map(fetch_block)).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn test_bug_403_full_blocks_cross_a_limited_link_one_after_another() {
+    let seconds = measure_fetch_seconds(&[build_peer_key(0); 8]).await;
+    assert_eq!(seconds, [6, 9, 12, 16, 19, 22, 26, 29].map(Some));
+}
+
+#[tokio::test(start_paused = true)]
+async fn stalled_transfer_returns_its_budget_before_its_timeout() {
+    assert_eq!(measure_fetch_seconds(&[build_peer_key(1), build_peer_key(0)]).await, [None, Some(7)]);
 }

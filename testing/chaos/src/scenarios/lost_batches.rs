@@ -4,6 +4,7 @@ use std::fs;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use qledger_storage::DataDirectory;
 use qledger_types::{Height, ValidatorId};
 
 use super::outage::{LogReader, Restart, kill_nodes};
@@ -129,17 +130,16 @@ fn lose_power_after_lock_adoption(harness: &mut Harness, all_nodes: &[usize]) ->
     kill_nodes(harness, all_nodes)
 }
 
-/// Checks that the nodes halt instead of deciding another block, and then deletes what the runbook lists.
+/// Checks that the nodes halt instead of deciding another block, and then abandons it as the runbook says.
 fn abandon_locked_block(harness: &mut Harness, all_nodes: &[usize], height: Height) -> Result<()> {
     start_nodes(harness, all_nodes, None)?;
     harness.wait_for_halt(None)?;
     harness.wait_while_checking(HALT_DURATION, |harness| harness.check_halted_at(height - 1))?;
     kill_nodes(harness, all_nodes)?;
-    harness.log("finality is halted; deleting every validator's consensus records");
+    harness.log("finality is halted; abandoning the locked block on every validator");
     for node_index in all_nodes {
         let data_directory = harness.devnet.get_layout().get_data_dir(*node_index);
-        let paths = ["signing", "disputed-block", "proposals", "lost-proposals"].map(|name| data_directory.join(name));
-        paths.iter().filter(|path| path.exists()).try_for_each(fs::remove_file)?;
+        DataDirectory::open(&data_directory, harness.devnet.get_genesis().compute_chain_id())?.abandon_block(height)?;
     }
     Ok(())
 }
