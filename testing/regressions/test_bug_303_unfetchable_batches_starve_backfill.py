@@ -19,7 +19,7 @@ def test_bug_303_new_batches_are_fetched_despite_unavailable_old_ones():
         cluster.start_nodes(OBSERVER)
         cluster.start_network()
         cluster.start_load("--rate=200 --seconds=900 --threads=1")
-        heights: list[int] = []
+        heights = []
         height = 0
         while len(heights) < 1100:
             height += 1

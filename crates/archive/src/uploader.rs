@@ -242,6 +242,7 @@ impl Uploader {
         if let Some(height) = heights.clone().rfind(|height| incomplete.contains(height))
             && !self.is_backfill_abandoned(ledger, height)?
         {
+            heights.into_iter().try_for_each(|height| ledger.search_archived_parents(height))?;
             return Ok(false);
         }
         let segment = self.upload_segment(ledger, heights.clone(), &incomplete).inspect_err(|error| {

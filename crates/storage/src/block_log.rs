@@ -280,6 +280,9 @@ impl BlockLog {
         let segment = self.load_segment(height)?;
         let mut tail = segment.tail.lock();
         let _guard = self.monitor.begin_write()?;
+        if tail.is_pruned {
+            return Ok(());
+        }
         // Under the lock, so that no append follows a failed one.
         self.monitor.escalate_write_error(self.write_records(&segment, &mut tail, height, finalized, manifest))
     }

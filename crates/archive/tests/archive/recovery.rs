@@ -161,3 +161,20 @@ fn test_bug_306_catalog_of_another_branch_is_not_adopted() {
     fixture.upload_history();
     assert!((1..KEPT_HEIGHT).all(|height| fixture.view.get_block(height) == Ok(None)));
 }
+
+#[test]
+fn test_bug_302_archived_blocks_determine_the_batches_of_the_first_backfilled_one() {
+    let (source, node) = (Fixture::create_pruned(), Node::new());
+    let options = LedgerOptions { genesis_checkpoint: None, ..node.build_options(&CHAIN) };
+    let ledger = Ledger::open_snapshot(options.clone(), CHAIN.write_snapshot(&options)).unwrap();
+    (KEPT_HEIGHT..=LAST_HEIGHT)
+        .rev()
+        .for_each(|height| ledger.insert_block(&CHAIN.get_block(height).finalized).unwrap());
+    let mut fixture = Fixture::attach_ledger(ledger, node, source.config.clone());
+    assert_eq!(fixture.ledger.find_missing_batches(KEPT_HEIGHT), Ok(None));
+    fixture.upload_history();
+    for height in KEPT_HEIGHT..=LAST_HEIGHT {
+        fixture.ledger.insert_batches(height, &CHAIN.get_block(height).batches).unwrap();
+    }
+    fixture.check_history().unwrap();
+}

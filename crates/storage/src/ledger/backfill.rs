@@ -18,7 +18,7 @@ impl Shared {
     /// blocks determine where its hash chains end.
     fn update_manifest(&self, height: Height, update: impl FnOnce(&mut Manifest)) -> Result<Option<Manifest>> {
         let has_manifest = self.stores.blocks.read_manifest(height)?.is_some();
-        let parent_sequences = if has_manifest { None } else { self.search_parent_sequences(height)? };
+        let parent_sequences = if has_manifest { None } else { self.search_parent_sequences(height, 0)? };
         self.write_manifest(height, parent_sequences.as_deref(), update)
     }
 
