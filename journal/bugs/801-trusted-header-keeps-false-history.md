@@ -11,3 +11,15 @@
 **Suggested fix.** Treat blocks below a gap as unverified until the hash chain or the node's earlier trust covers them. If `reach_header` cannot link the old tip, refuse the start, or answer 410 after the last shared transition. Backfill should also compare a gap's lowest block with its stored parent.
 
 **Test.** `testing/regressions/test_bug_801_trusted_header_keeps_false_history.py`, an expected failure.
+# Bug 801
+
+Found in 04284e4 by a model tester. A node with a history that former keys had signed passed `trusted_header`, and reported a transfer of that history as settled.
+
+**Cause.** A state sync kept the stored blocks, and nothing linked them to the new state.
+
+**Fix.** If a third of the ledger's stake has changed keys, a third of the current stake must hold its newest header. Otherwise the node stops before it installs
+the state (Y11). A quarantine was considered and not built: it must also cover the indexes, checkpoints and archive catalog.
+
+**Cost.** An honest old disk is refused too if the validators have pruned its newest block. A node without `trusted_header`, and one that 04284e4 has already synced, is not checked.
+
+**Test.** `test_bug_801_*`.

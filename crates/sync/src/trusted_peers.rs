@@ -86,6 +86,30 @@ impl<T: Transport> TrustedPeers<T> {
         self.header.wait().await
     }
 
+    /// Returns once the blocks up to `tip` may stay below a synced state with the membership `current`. If a third of their
+    /// stake has changed keys since, former keys may have signed them, so a third of the current stake must hold `tip`.
+    pub async fn confirm_old_tip(&self, tip: &ChainTip, current: &Membership) {
+        let has_third = |membership: &Membership, is_counted: &dyn Fn(&PublicKey) -> bool| {
+            let counted = membership.list_active().filter(|(_, validator)| is_counted(&validator.key));
+            let stake: u128 = counted.map(|(_, validator)| u128::from(validator.stake)).sum();
+            3 * stake >= u128::from(membership.sum_stake())
+        };
+        if tip.height == 0 || !has_third(&tip.registry.membership, &|key| current.find_by_key(key).is_none()) {
+            return;
+        }
+        let holds_tip = |peer| async move {
+            let request = Request::Header { height: tip.height };
+            let payload = request_payload(&*self.transport, peer, request, QUERY_TIMEOUT_MS).await.ok()?;
+            (decode_payload::<CertifiedHeader>(&payload).ok()?.header.compute_hash() == tip.block_hash).then_some(peer)
+        };
+        let mut holders = BTreeSet::new();
+        while !has_third(current, &|key| holders.contains(key)) {
+            let answers = stream::iter(self.list_peers()).map(holds_tip).buffer_unordered(MAX_QUERIES).boxed();
+            holders.extend(answers.collect::<Vec<_>>().await.into_iter().flatten());
+            tokio::time::sleep(QUERY_INTERVAL).await;
+        }
+    }
+
     /// Commits the blocks that `peer` supplies, up to the trusted height. Backfill fetches their batches.
     pub async fn commit_blocks(&self, peer: PublicKey, ledger: &Arc<Ledger>) -> Result<(), StorageError> {
         let (mut tip, chain_id) = (Arc::clone(&ledger.get_head().tip), ledger.get_chain_id());

@@ -20,6 +20,8 @@ const DAY_MS: u64 = 86_400_000;
 /// After this time on one history, a node no longer stops for a peer's different transition.
 const JOIN_PERIOD_MS: u64 = 3_600_000;
 const FORK_DETECTION_DELAY: Duration = Duration::from_secs(3);
+/// Lets the node connect to the validators of a synced state.
+const OLD_TIP_TIMEOUT: Duration = Duration::from_secs(20);
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 const WARNING_INTERVAL: Duration = Duration::from_secs(5);
 const INSTRUCTION: &str =
@@ -193,6 +195,16 @@ async fn advance_ledger(
     ledger: Option<Arc<Ledger>>,
 ) -> Result<Option<Arc<Ledger>>> {
     if let Some(snapshot) = fetch_snapshot(node, peers.clone(), ledger.as_ref()).await? {
+        if let Some(head) = ledger.as_ref().map(|ledger| ledger.get_head()) {
+            let confirmation = peers.confirm_old_tip(&head.tip, &snapshot.tip.registry.membership);
+            ensure!(
+                tokio::time::timeout(OLD_TIP_TIMEOUT, confirmation).await.is_ok(),
+                "former validator keys signed block {}, and no third of the current stake confirms it, so the node \
+                 cannot exclude that the history in {} conflicts with trusted_header; start with an empty data_dir",
+                head.tip.height,
+                node.config.data_dir.display()
+            );
+        }
         tokio::task::spawn_blocking(move || ledger.iter().for_each(|ledger| ledger.flush_and_stop())).await?;
         return install_snapshot(node, snapshot).await.map(Some);
     }
