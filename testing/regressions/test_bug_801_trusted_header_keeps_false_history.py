@@ -6,12 +6,11 @@ import time
 from cluster import Cluster
 from cluster_operations import add_observer, rotate_validator_key
 from polling import wait_for_value
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 OBSERVER = 4
 
 
-@mark_known_bug(801)
 def test_bug_801_trusted_header_excludes_a_stored_false_history():
     with Cluster(interval_ms=50) as cluster:
         cluster.configure_nodes({"storage.checkpoint_interval": 4, "storage.retain_heights": 128})

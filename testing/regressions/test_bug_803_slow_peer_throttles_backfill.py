@@ -6,10 +6,9 @@ from cluster import Cluster
 from cluster_operations import override_address
 from polling import poll_until
 from proxies import TcpProxy
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 
-@mark_known_bug(803)
 def test_bug_803_slow_peer_does_not_throttle_backfill():
     with Cluster("--max-lifetime-ms=10000", interval_ms=50) as cluster:
         cluster.configure_nodes({"storage.checkpoint_interval": 4})
