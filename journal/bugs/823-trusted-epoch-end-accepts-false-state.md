@@ -1,13 +1,13 @@
-# Bug 823: If its trusted header ends an epoch, a client accepts a false balance that only replaced validator keys have certified
+# Bug 823: A trusted header that ends an epoch admits a false state
 
-**Open.** A model tester found it on 04284e4.
+Found on 04284e4 by a model tester. Replaced validator keys certified another state root for that block, and both clients showed a false
+balance.
 
-**How it showed.** All validators rotate their keys, and a later block H ends an epoch. A new client trusts H's true header. Its only node serves transitions that keep the genesis keys, and H with another state root, signed by those keys. `qledger balance` and the SDK report the false balance as verified (8 of 8 runs). For H + 1 both refuse it.
+**Cause.** A block's hash commits to the next membership, which authenticates its voters unless the block ends an epoch.
 
-**Cause.** A block hash commits neither to the block's own result nor to its voters. `fetch_trusted_header` (crates/client/src/survey.rs, and the SDK's session.py) compares only the hash. `next_membership_hash` authenticates the voters of every block but the last of an epoch.
+**Fix.** For such a block, both clients also verify its child, which holds its result.
 
-**Elsewhere** (not run). Any receipt of H, and the node's `trusted_header`. After a needed validator's rotation, finality pauses at exactly such a block, so `qledger header` prints it.
+**Test.** `test_bug_823_*` in `sdk/python/tests/test_sdk_state.py`, which failed with the SDK of 04284e4.
+`testing/regressions/test_bug_823_*.py` covers the commands too.
 
-**Suggested fix.** Use the result of a trusted epoch end only after verifying its child, whose `parent_result` the new membership certifies. Let `qledger header` avoid such a block.
-
-**Test.** `testing/regressions/test_bug_823_trusted_epoch_end_accepts_false_state.py`, an expected failure.
+**Cost.** Such a header is unusable until the next block is final.

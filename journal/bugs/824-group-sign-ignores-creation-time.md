@@ -1,13 +1,11 @@
-# Bug 824: `group sign` ignores `--created-at` beside a `--unused-through` that is too late, and a settled group is paid again
+# Bug 824: `group sign` ignores `--created-at` beside `--unused-through`
 
-**Open.** A model tester found it on 04284e4.
+Found on 04284e4 by a model tester. With a late height and pruned nodes, a settled group was signed and paid again.
 
-**How it showed.** A group of 700 settles, and every node prunes its block. It is prepared again with the current height as `--unused-through`. `group sign` with that height and the true creation time signs it, and the account pays 1,400 (2 of 2 runs). `group send` refuses the same options, because spec/client.md K16 takes the lower bound.
+**Cause.** A height selected the offline check, which never read the creation time.
 
-**Cause.** With `--unused-through`, `check_legs` (crates/cli/src/commands/group/mod.rs) takes the offline path even if nodes are listed, and `Group::check_bodies` never reads `created_at_ms`.
+**Fix.** With a creation time the command asks the nodes, and takes the lower bound. Both libraries' offline checks refuse a creation time.
 
-**Elsewhere** (not run). The SDK's `Group.sign_legs`.
+**Test.** `test_bug_824_*` in `sdk/python/tests/test_order_outcomes.py`, which failed with the programs and the SDK of 04284e4.
 
-**Suggested fix.** With a creation time, use `Client::check_group`. Offline, refuse the combination.
-
-**Test.** `testing/regressions/test_bug_824_group_sign_ignores_creation_time.py`, an expected failure.
+**Cost.** An offline signer must omit the creation time.

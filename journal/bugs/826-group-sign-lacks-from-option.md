@@ -1,11 +1,11 @@
-# Bug 826: `group sign` demands `--from` for the file that `group prepare --from` accepted, and has no such option
+# Bug 826: `group sign` lacks `--from`
 
-**Open.** A model tester found it on 04284e4.
+Found on 04284e4 by a model tester. It demanded that option for a file without a `from` column.
 
-**How it showed.** For a file with the columns `to,amount`, `group sign --legs` says that `--from` is required, and then rejects that option (3 of 3 runs). A `from` column avoids it.
+**Cause.** Only `prepare` and `send` had it.
 
-**Cause.** `check_legs` (crates/cli/src/commands/group/mod.rs) passes no sender, and `SignArguments` has no `from`.
+**Fix.** `sign` has it too.
 
-**Suggested fix.** Add `--from` to `group sign`.
+**Test.** `test_bug_826_*` in `sdk/python/tests/test_order_outcomes.py`, which failed with the programs and the SDK of 04284e4.
 
-**Test.** `testing/regressions/test_bug_826_group_sign_lacks_from_option.py`, an expected failure.
+**Cost.** None.

@@ -2,10 +2,9 @@
 
 from cluster import Cluster
 from cluster_clients import create_client
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 
-@mark_known_bug(820)
 def test_bug_820_issuer_statement_reconciles():
     with Cluster(interval_ms=100) as cluster:
         cluster.start_network()

@@ -15,7 +15,7 @@ from qledger import QledgerError, SecretKey
 from qledger.commitments import ACCOUNTS_TAG, compute_state_root, open_proof
 from qledger.keys import build_message
 from qledger.schema import Certificate, Endorsement, Header, Membership, Result, Value
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 FALSE_BALANCE = 777
 
@@ -70,7 +70,6 @@ def start_mock_node(cluster, former_keys, height):
     return start_http_proxy(cluster, handle_request)
 
 
-@mark_known_bug(823)
 def test_bug_823_trusted_epoch_end_admits_no_false_state():
     with Cluster(interval_ms=100) as cluster:
         cluster.start_network()

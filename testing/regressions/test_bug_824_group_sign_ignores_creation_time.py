@@ -4,10 +4,9 @@ import uuid
 
 from cluster import Cluster
 from cluster_clients import format_current_time, open_account
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 
-@mark_known_bug(824)
 def test_bug_824_settled_group_is_not_signed_again():
     with Cluster("--max-lifetime-ms=8000", interval_ms=50) as cluster:
         cluster.configure_nodes({"storage.checkpoint_interval": 4, "storage.retain_heights": 200})

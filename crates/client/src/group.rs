@@ -46,6 +46,9 @@ impl Group {
     pub fn check_bodies(&self, bodies: &[TransactionBody]) -> Result<(), ClientError> {
         check_group(bodies.iter()).map_err(build_config_error)?;
         let payments = self.list_payments().map_err(build_config_error)?;
+        if self.created_at_ms.is_some() {
+            return Err(build_config_error("created_at_ms needs a node; use Client::check_group, or omit it"));
+        }
         let known_height = self.unused_through.ok_or_else(|| build_config_error("unused_through is not set"))?;
         let signed_height = get_signed_height(bodies);
         if signed_height > known_height {
@@ -122,7 +125,7 @@ impl Client {
         }
         search.require_complete()?;
         let unused_through = payments.iter().map(|payment| payment.unused_through).min().flatten();
-        Group { unused_through, ..group.clone() }.check_bodies(bodies)
+        Group { unused_through, created_at_ms: None, ..group.clone() }.check_bodies(bodies)
     }
 
     /// The outcomes of a group that has a result. It signs nothing.

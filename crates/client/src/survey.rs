@@ -177,7 +177,12 @@ impl Client {
             }
             let certified = fetch_certified(&node, trusted.height).await?;
             check_hash(&node, certified.header.compute_hash())?;
-            self.verify_certified(&node, &certified).await.map(drop)
+            self.verify_certified(&node, &certified).await?;
+            // The hash of an epoch's last block commits neither to its voters nor to its result. Its child does.
+            if self.state.chain.lock().list_epoch_ends().any(|(height, _)| height == trusted.height) {
+                self.fetch_header(&node, trusted.height + 1).await?;
+            }
+            Ok(())
         };
         self.node_set.run_hedged(RequestKind::Read, attempt).await?;
         let mut chain = self.state.chain.lock();

@@ -229,7 +229,7 @@ class Client:
         prepared_height = max(order.unused_through or 0 for order in group.check_legs(self.chain_id, prepared))
         unused = self._require_unused(group.list_orders(), prepared_height)
         unused_through = min(order.unused_through or 0 for order in unused)
-        return replace(group, unused_through=unused_through).sign_legs(self.chain_id, key, prepared)
+        return replace(group, unused_through=unused_through, created_at=None).sign_legs(self.chain_id, key, prepared)
 
     def _require_unused(self, orders: Sequence[Order], min_unused_through: int) -> list[Order]:
         steps = self._components.references.check_orders(orders, min_unused_through=min_unused_through, is_group=True)

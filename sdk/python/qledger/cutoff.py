@@ -80,8 +80,7 @@ def list_parties(receipt: Receipt) -> list[int]:
 def revert_entry(account: int, receipt: Receipt) -> Balance:
     """Return the account's state just before `receipt`."""
     entry = StatementEntry.from_receipt(account, receipt)
-    amount = 0 if receipt.kind in ("fund", "defund") and account == receipt.sender else receipt.amount
-    return Balance(entry.balance + (amount if entry.direction == "debit" else -amount), entry.entry - 1)
+    return Balance(entry.balance + (entry.amount if entry.direction == "debit" else -entry.amount), entry.entry - 1)
 
 
 def find_added_account(member: int, receipt: Receipt) -> int | None:

@@ -112,6 +112,8 @@ class Group:
         `unused_through` must be the signer's own knowledge, for every sender that `key` owns: a later height from the
         preparer could pay twice.
         """
+        if self.created_at is not None:
+            raise ValueError("created_at needs a node; use Client.sign_group, or omit it")
         orders = self.check_legs(chain_id, prepared)
         signed, extensions = list(prepared), list(iterate_extensions(prepared))
         for index in list_leg_indexes(key, prepared):

@@ -168,6 +168,12 @@ class StatementEntry:
     balance: int
     receipt: Receipt
 
+    @property
+    def amount(self) -> int:
+        """The change of the balance. It is 0 in the issuer's entry of a fund or defund, unlike `receipt.amount`."""
+        is_issuer_entry = self.receipt.kind in ("fund", "defund") and self.counterparty == self.receipt.recipient
+        return 0 if is_issuer_entry else self.receipt.amount
+
     @classmethod
     def from_receipt(cls, account: int, receipt: Receipt) -> Self:
         if receipt.sender == account:

@@ -141,6 +141,9 @@ class Session:
                 raise WrongChainError(f"{node.url} has block {height}:{actual.hex()}, expected {block_hash.hex()}")
             if certified:
                 self.headers.verify_header(node, certified)
+                # The hash of an epoch's last block commits neither to its voters nor to its result. Its child does.
+                if self.chain.is_epoch_end(certified.header):
+                    self.headers.fetch_header(node, height + 1)
 
         self._collect_answers(READ, 1, fetch_block)
         self.chain.committed_height = max(self.chain.committed_height, height)

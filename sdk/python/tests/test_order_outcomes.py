@@ -8,7 +8,7 @@ import subprocess
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext, suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from datetime import UTC, datetime
 from itertools import compress, count, product
 from pathlib import Path
@@ -233,6 +233,37 @@ def test_bug_204_second_signing_of_a_post_has_the_outcome_of_its_hold(
         assert isinstance(client.submit_transaction(second), OutcomeUnknown)
 
 
+def test_bug_824_group_sign_does_not_ignore_the_creation_time(devnet: Devnet, tmp_path: Path) -> None:
+    order = create_order(devnet)
+    assert order.run_command(GROUP_SEND, order.write_files(tmp_path)) == 0
+    with devnet.create_client() as client:
+        height = client.get_latest_header().height
+        legs = client.prepare_group(replace(order.build_group(), created_at=None, unused_through=height))
+    prepare = (
+        f"group prepare legs.csv --total=5 --reference={{reference}} --unused-through={height} --output=group.json"
+    )
+    assert order.run_command(prepare, tmp_path) == 0
+    unsigned = (tmp_path / "group.json").read_bytes()
+    assert (
+        order.run_command(f"group sign group.json --legs=legs.csv {ORDER_OPTIONS} --unused-through={height}", tmp_path)
+        == 3
+    )
+    assert (tmp_path / "group.json").read_bytes() == unsigned
+    with pytest.raises(ValueError, match="created_at needs a node"):
+        replace(order.build_group(), unused_through=height).sign_legs(client.chain_id, order.key, legs)
+
+
+def test_bug_826_group_sign_accepts_a_file_without_a_from_column(devnet: Devnet, tmp_path: Path) -> None:
+    order = create_order(devnet)
+    (order.write_files(tmp_path) / "legs.csv").write_text("to,amount\n1,5\n")
+    for command_line in (
+        "group prepare legs.csv --from={sender} --total=5 --reference={reference} --output=group.json",
+        f"group sign group.json --legs=legs.csv --from={{sender}} {ORDER_OPTIONS}",
+        "group submit group.json",
+    ):
+        assert order.run_command(command_line, tmp_path) == 0
+
+
 def sign_and_submit(client: Client, order: Order) -> list[Outcome]:
     transaction = client.sign_transaction(
         order.key, order.sender, Transfer(1, 5), reference=order.reference, created_at=order.created_at
@@ -252,6 +283,7 @@ SENDING_PATHS: list[SendingPath] = [
     f"account open --from={{sender}} --amount=5 --new-key={SecretKey.generate_key().public_key.hex()} {ORDER_OPTIONS}",
     GROUP_SEND,
     remove_creation_time(GROUP_SEND),
+    "pay legs.csv --batch-id={reference} --total=5 --created-at={created_at} --key=sender.key",
     HOLD_POST,
     lambda client, order: [client.send_payment(order.key, order.build_payment())],
     lambda client, order: client.send_payments(order.key, [order.build_payment()]),

@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
+import msgspec
 import pytest
 from mock_network import SHORT_TIMEOUT_S, MockChain, Network
 
@@ -104,6 +105,29 @@ def test_trusted_header_protects_a_client_without_state(network: Network) -> Non
             0
         )
     assert network.create_client(network.honest_handler, trusted_header=trusted_header).get_account(0).height == 2
+
+
+def test_bug_823_trusted_last_block_of_an_epoch_needs_its_child(network: Network, tmp_path: Path) -> None:
+    network.chain.rotate_keys()
+    last_membership = msgspec.structs.replace(network.chain.membership, epoch=2)
+    header = append_blocks(network.chain, 1).append_block(next_membership=last_membership).header
+    network.chain.append_block()
+    # The genesis keys certify the true header of block 3, with the result of another block.
+    forged_chain = MockChain()
+    forged_chain.append_block(next_membership=msgspec.structs.replace(forged_chain.membership, epoch=1))
+    forged = append_blocks(forged_chain, 1).append_block([forged_chain.sign_transfer()], last_membership)
+    forged.header, forged.certificate.value.block_hash = header, header.compute_hash().hex()
+    for endorsement in forged.certificate.endorsements:
+        forged_chain.sign_vote(forged.certificate, endorsement)
+
+    trusted_header = f"3:{header.compute_hash().hex()}"
+    client = network.create_client(
+        forged_chain.handle_request, trusted_header=trusted_header, timeout_s=SHORT_TIMEOUT_S
+    )
+    with pytest.raises(UnavailableError):
+        client.get_account(0)
+    client = network.create_client(network.honest_handler, trusted_header=trusted_header, state_directory=tmp_path)
+    assert client.get_account(0).entry_count == 0
 
 
 @pytest.mark.parametrize(("field", "message"), [("version", "has version 2"), ("time_ms", "is damaged")])

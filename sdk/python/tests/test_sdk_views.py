@@ -13,7 +13,9 @@ from devnet_process import REPOSITORY, run_command, run_devnet, wait_until
 from qledger import (
     Action,
     Client,
+    Defund,
     Freeze,
+    Fund,
     Group,
     Hold,
     JoinMember,
@@ -128,9 +130,29 @@ def test_views_of_a_group_and_of_a_second_signing(devnet: Devnet, client: Client
     assert view.duplicate and (view.duplicate.id, view.duplicate.is_retry) == (duplicate.id, True)
 
 
-def test_bug_115_freeze_of_one_direction_is_refused_under_rule_version_2(devnet: Devnet, client: Client) -> None:
-    (bank, key), (customer, customer_key) = devnet.open_funded_account(1), devnet.open_funded_account(1)
-    run_command(devnet, "membership", "propose", "member", "bank", f"--account={bank}")
+@pytest.fixture(scope="module")
+def member_account(devnet: Devnet) -> tuple[int, SecretKey]:
+    """The account that acts for member 1, and its key."""
+    account, key = devnet.open_funded_account(1)
+    run_command(devnet, "membership", "propose", "member", "bank", f"--account={account}")
+    return account, key
+
+
+@pytest.mark.usefixtures("member_account")
+def test_bug_820_entry_amount_is_the_change_of_the_balance(devnet: Devnet, client: Client) -> None:
+    (issuer, key), (customer, customer_key) = devnet.open_funded_account(1), devnet.open_funded_account(1)
+    run_command(devnet, "membership", "propose", "issuer", str(issuer))
+    settle_action(client, customer_key, customer, JoinMember(1))
+    for action in (Fund(customer, 900), Defund(customer, 100)):
+        settle_action(client, key, issuer, action)
+    for account, expected in (issuer, [0, 0]), (customer, [900, 100]):
+        assert [entry.amount for entry in client.iterate_statement(account)][-2:] == expected
+
+
+def test_bug_115_freeze_of_one_direction_is_refused_under_rule_version_2(
+    devnet: Devnet, client: Client, member_account: tuple[int, SecretKey]
+) -> None:
+    (bank, key), (customer, customer_key) = member_account, devnet.open_funded_account(1)
     settle_action(client, customer_key, customer, JoinMember(1))
     settle_action(client, key, bank, Freeze(customer, credits=False))
     payment = Payment(bank, uuid4(), Freeze(customer, debits=None))

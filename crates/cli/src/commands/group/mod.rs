@@ -27,7 +27,8 @@ pub enum Command {
     Send(SendArguments),
     /// Write the unsigned group of a CSV file, for several senders to sign
     Prepare(PrepareArguments),
-    /// Check a prepared group against your own CSV file, and sign your legs. With --unused-through it needs no node
+    /// Check a prepared group against your own CSV file, and sign your legs. With --unused-through and
+    /// without --created-at it needs no node
     Sign(SignArguments),
     /// Merge signed copies of a group, and settle it
     Submit(SubmitArguments),
@@ -89,6 +90,9 @@ pub struct SignArguments {
     /// Your own copy of the agreed CSV file. Nothing is signed unless the group has exactly its rows, in order
     #[arg(long, value_name = "FILE")]
     legs: PathBuf,
+    /// The sender of every row, for a file without a from column
+    #[arg(long, value_name = "ACCOUNT")]
+    from: Option<AccountId>,
     /// The agreed reference
     #[arg(long, value_name = "HEX|UUID", value_parser = Reference::parse_text)]
     reference: Reference,
@@ -175,9 +179,9 @@ async fn prepare_group(arguments: PrepareArguments) -> Result<()> {
 fn check_legs(arguments: &SignArguments, legs: &[Transaction]) -> Result<()> {
     let SignArguments { reference, unused_through, created_at_ms, .. } = *arguments;
     let bodies = Vec::from_iter(legs.iter().map(|leg| leg.body));
-    let legs = read_csv_legs(&arguments.legs, None, None)?;
+    let legs = read_csv_legs(&arguments.legs, arguments.from, None)?;
     let expected = Group { reference, legs, deadline_ms: 0, unused_through, created_at_ms };
-    if unused_through.is_some() {
+    if unused_through.is_some() && created_at_ms.is_none() {
         return Ok(expected.check_bodies(&bodies)?);
     }
     let client = arguments.network.build_client(std::time::Duration::from_secs(arguments.timeout.into()))?;
