@@ -1,7 +1,7 @@
 """Verified reads at a past height: balances, holds, the supply and a member's entries."""
 
 import struct
-from collections.abc import Iterable, Iterator
+from collections.abc import Container, Iterable, Iterator
 from dataclasses import dataclass
 from functools import partial
 from itertools import count
@@ -176,7 +176,9 @@ class CutoffReader:
             for sender, recipient, reference, amount in HOLD.iter_unpack(segment.records):
                 if amount and sender in balances:
                     holds[sender, reference] = OpenHold(sender, reference, recipient, amount)
-        holds |= revert_receipts(member, balances, self._iterate_receipts(height, last_height, frozenset(balances)))
+        holds |= revert_receipts(
+            member, balances, holds, self._iterate_receipts(height, last_height, frozenset(balances))
+        )
         if account_count not in (None, len(balances)):
             raise VerificationError(
                 f"{len(balances)} accounts of member {member} are proved at height {height}, but account_count is "
@@ -230,7 +232,7 @@ class CutoffReader:
 
 
 def revert_receipts(
-    member: int, balances: dict[int, Balance], receipts: Iterable[Receipt]
+    member: int, balances: dict[int, Balance], table_keys: Container[tuple[int, bytes]], receipts: Iterable[Receipt]
 ) -> dict[tuple[int, bytes], OpenHold | None]:
     """Set `balances` to their values before `receipts`. Return the earlier value of each hold that they change."""
     reverted_accounts: set[int] = set()
@@ -244,5 +246,8 @@ def revert_receipts(
             balances.pop(added, None)
         if receipt.kind in ("hold", "release") and receipt.recipient is not None:
             hold = OpenHold(receipt.sender, receipt.reference, receipt.recipient, receipt.amount)
-            holds.setdefault((hold.sender, hold.reference), hold if receipt.kind == "release" else None)
+            key, is_release = (hold.sender, hold.reference), receipt.kind == "release"
+            # A later hold that has ended needs its None only to hide a record of the table that was read.
+            if holds.setdefault(key, hold if is_release else None) is None and is_release and key not in table_keys:
+                del holds[key]
     return holds

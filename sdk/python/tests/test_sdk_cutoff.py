@@ -8,7 +8,7 @@ import threading
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from datetime import UTC, datetime, timedelta
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
@@ -21,6 +21,7 @@ import pytest
 import qledger
 from devnet_process import find_program, run_command, run_devnet
 from qledger import Action, Balance, Client, MemberSnapshot, OpenHold, Payment, QledgerError, Receipt, Settled
+from qledger.cutoff import revert_receipts
 from qledger.devnet import Devnet
 
 # The member's accounts straddle the boundary between two pages.
@@ -250,3 +251,11 @@ def test_lying_node_is_detected(
                     client.cutoff.get_member_snapshot(1, height, account_count=3 if "count" in command else None)
         result = process.result()
         assert result.returncode != 0 and not result.stdout and messages[0] in result.stderr
+
+
+def test_later_hold_that_has_ended_is_kept_only_to_hide_its_record() -> None:
+    key = 1, bytes(16)
+    hold = Receipt(5, 0, 0, bytes(32), key[1], "hold", None, 1, 2, 300, 0, 1, 0, 0)
+    receipts = [hold, replace(hold, height=6, kind="release")]
+    assert revert_receipts(1, {}, [], receipts) == {}
+    assert revert_receipts(1, {}, [key], receipts) == {key: None}

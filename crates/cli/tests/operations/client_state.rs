@@ -18,6 +18,16 @@ fn restart_from_genesis(workspace: &Workspace, devnet: &mut Devnet) {
     devnet.wait_until_ready(TIMEOUT).unwrap();
 }
 
+/// A saved conflict would fail the next command, whatever its own input is (K7).
+fn remove_saved_conflicts(workspace: &Workspace) {
+    let chain_directories = fs::read_dir(workspace.get_path("state/qledger")).into_iter().flatten();
+    for entry in chain_directories.flat_map(|entry| fs::read_dir(entry.unwrap().path()).unwrap()).map(Result::unwrap) {
+        if entry.file_name().to_string_lossy().starts_with("conflict-") {
+            fs::remove_file(entry.path()).unwrap();
+        }
+    }
+}
+
 #[test]
 fn history_of_former_keys_deceives_neither_verify_nor_audit() {
     let workspace = Workspace::create();
@@ -38,13 +48,17 @@ fn history_of_former_keys_deceives_neither_verify_nor_audit() {
     workspace.run_command("transfer --from 1 --to 2 --amount 7 --receipt late.json");
 
     workspace.assert_failure("verify forged.json", 1, "NOT valid");
+    workspace.assert_failure("verify early.json", 1, "CONFLICT");
+    remove_saved_conflicts(&workspace);
     workspace.assert_failure("audit forged-1", 1, "the audit FAILED");
+    remove_saved_conflicts(&workspace);
     assert!(workspace.run_command("verify early.json").contains("from the listed nodes"));
     workspace.run_command("audit devnet/nodes/1/data");
     let trusted = format!("--trusted-header {}", workspace.run_command("header"));
 
     devnet.stop_all().unwrap();
     let succeeds_offline = |command_line: &str| {
+        remove_saved_conflicts(&workspace);
         workspace.build_command(command_line).env_remove("QLEDGER_DEVNET").output().unwrap().status.success()
     };
     assert!(succeeds_offline("verify late.json"), "the stored header confirms it");
