@@ -9,3 +9,14 @@
 **Suggested fix.** Spread and hedge the requests over all peers that supplied the header, and name a slow one. Report the ledger's height and the trusted height.
 
 **Test.** `testing/regressions/test_bug_804_trusted_header_keeps_slow_source.py`, an expected failure.
+# Bug 804
+
+Found in 04284e4 by a model tester. A node with `trusted_header` fetched every block from one slow peer.
+
+**Cause.** It changed the peer only after a failure.
+
+**Fix.** It changes the peer after waiting 5 s for its blocks, logs that with its height, and looks for a newer checkpoint after each cycle.
+
+**Cost.** None known. Speed was not measured. The status still shows no height until the header is reached.
+
+**Test.** `test_bug_804_*`.

@@ -8,11 +8,10 @@ from cluster import Cluster
 from cluster_operations import override_address
 from polling import poll_until
 from proxies import TcpProxy
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 
 @pytest.mark.extended("takes about two minutes")
-@mark_known_bug(804)
 def test_bug_804_trusted_header_does_not_keep_a_slow_source():
     with Cluster(interval_ms=50) as cluster:
         cluster.start_network()

@@ -24,6 +24,8 @@ const QUERY_INTERVAL: Duration = Duration::from_millis(200);
 const QUERY_TIMEOUT_MS: u64 = 2000;
 const MAX_QUERIES: usize = 32;
 const MAX_BLOCK_REQUESTS: usize = 4;
+/// Bounds the time for which a slow peer keeps the others from supplying blocks.
+const MAX_PEER_DURATION: Duration = Duration::from_secs(5);
 
 /// A [`Transport`] that lists only the peers that have supplied the trusted header. This keeps a second network from
 /// delaying a join. Safety rests on [`contains_header`], because any peer can relay a header.
@@ -110,13 +112,18 @@ impl<T: Transport> TrustedPeers<T> {
         }
     }
 
-    /// Commits the blocks that `peer` supplies, up to the trusted height. Backfill fetches their batches.
+    /// Commits the blocks that `peer` supplies within `MAX_PEER_DURATION`, up to the trusted height.
+    /// Backfill fetches their batches.
     pub async fn commit_blocks(&self, peer: PublicKey, ledger: &Arc<Ledger>) -> Result<(), StorageError> {
         let (mut tip, chain_id) = (Arc::clone(&ledger.get_head().tip), ledger.get_chain_id());
         let fetch_block = |height| request_block(self, peer, height, HISTORY_TIMEOUT_MS);
         let heights = stream::iter(tip.height + 1..=self.trusted.height);
         let mut responses = heights.map(fetch_block).buffered(MAX_BLOCK_REQUESTS).boxed();
-        while let Some(response) = responses.next().await {
+        let mut waited = Duration::ZERO;
+        while waited < MAX_PEER_DURATION
+            && let (start_time, Some(response)) = (tokio::time::Instant::now(), responses.next().await)
+        {
+            waited += start_time.elapsed();
             let parent = Arc::clone(&tip);
             let (finalized, child) = match run_blocking(move || {
                 verify_child(&parent, &ChainVerifier(chain_id), response?)
@@ -135,6 +142,9 @@ impl<T: Transport> TrustedPeers<T> {
             tip = Arc::clone(&child);
             let ledger = Arc::clone(ledger);
             run_blocking(move || ledger.queue_commit(finalized, child)).await?;
+        }
+        if waited >= MAX_PEER_DURATION {
+            tracing::info!(%peer, height = tip.height, "replacing a source of blocks below the trusted header");
         }
         _ = ledger.subscribe_height().wait_for(|height| *height >= tip.height).await;
         Ok(())
