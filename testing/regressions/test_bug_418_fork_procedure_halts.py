@@ -24,6 +24,8 @@ def test_bug_418_finality_resumes_on_the_shorter_branch():
 
         if not poll_until(has_progress, 20):
             for index in cluster.indexes:
-                cluster.permit_rejoin(index)
+                cluster.start_command(
+                    f"node rejoin --config=nodes/{index}/node.toml --operator-key=operators/{index}.key"
+                )
         with check_regression():
             assert poll_until(has_progress, 20), cluster.get_status(0, "problem")
