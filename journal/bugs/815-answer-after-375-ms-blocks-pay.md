@@ -1,6 +1,6 @@
 # Bug 815: One honest node that answers in 400 ms keeps `pay` from signing a row of an older batch, whatever `--timeout` is
 
-**Open.** A model tester found it on 04284e4.
+A model tester found it on 04284e4.
 
 **How it showed.** A row is rejected, its sender is funded, and the payment window passes. With one of four listed nodes 400 ms away, every `pay --retry-rejected --timeout 60` exits with 3 after 0.9 s (measured, 9 of 9 commands). At 20 ms the row settles.
 
@@ -8,6 +8,6 @@
 
 **Elsewhere** (not run). With TLS, a round trip of 125 ms suffices. An order without `--created-at` then reads the whole statement, and `find_release` and `find_receipt` ignore such a node. The SDK has the same waits.
 
-**Suggested fix.** Where a missing answer fails the call, wait for each open request up to the call's timeout.
+**Fix.** It ended with the changes to the lookups in db0049d and 870608a.
 
-**Test.** `testing/regressions/test_bug_815_answer_after_375_ms_blocks_pay.py`, an expected failure.
+**Test.** `testing/regressions/test_bug_815_answer_after_375_ms_blocks_pay.py`. With the program of 04284e4, all three retries exited with 3.

@@ -4,10 +4,9 @@ from cluster import Cluster
 from cluster_clients import format_current_time
 from cluster_payments import pay_rows
 from proxies import TcpProxy
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 
-@mark_known_bug(815)
 def test_bug_815_retry_waits_for_a_distant_node():
     with Cluster("--max-lifetime-ms=8000") as cluster:
         cluster.start_network()
