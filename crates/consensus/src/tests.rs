@@ -419,3 +419,21 @@ fn test_bug_404_extension_admits_a_late_result_but_no_backdated_block() {
         assert_eq!(get_choice(fixture.poll_after(0)), Some((Phase::Prevote, expected)));
     }
 }
+
+#[test]
+fn test_bug_402_only_a_block_that_no_supermajority_prevoted_counts_as_failed() {
+    let mut template = Fixture::new();
+    template.add_proposal(None);
+    let (proposal, block, _) = template.votes.get_proposed_block(0).unwrap();
+    let mut block = Arc::clone(block);
+    Arc::make_mut(&mut block).body.cut.push(LaneCut { lane: 0, tip: LaneTip::EMPTY });
+    let counts = [Choice::Nil, Choice::Failed(BLOCK_HASH), Choice::Value(build_value(1))].map(|choice| {
+        let mut fixture = Fixture::new();
+        fixture.votes.add_proposal(proposal.clone(), Some(Arc::clone(&block)), None);
+        fixture.add_votes(Phase::Prevote, Choice::Value(build_value(0)), &[1, 2, 3]);
+        fixture.add_votes(Phase::Prevote, choice, &[0]);
+        fixture.fail_round(0);
+        fixture.votes.get_failed_block_count()
+    });
+    assert_eq!(counts, [1, 0, 0]);
+}

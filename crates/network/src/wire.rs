@@ -9,7 +9,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use crate::error::ConnectionError;
 
-pub const WIRE_VERSION: u16 = 3;
+pub const WIRE_VERSION: u16 = 4;
 pub const MAX_REQUEST_BYTES: usize = 256 << 10;
 pub const MAX_RESPONSE_BYTES: usize = 6 << 20;
 /// The limit on everything except messages, request bodies and response bodies.

@@ -34,7 +34,7 @@ pub(crate) fn estimate_cost(membership: &Membership, sender: Option<ValidatorId>
             let former_key_count = offender.map_or(0, |offender| offender.former_keys.len() as u32);
             former_key_count.saturating_mul(SIGNATURE_CHECK_UNITS).saturating_add(32)
         }
-        Message::LateProposal(_) | Message::Operation(_) => 32,
+        Message::LateProposal(_) | Message::Operation(_) | Message::Rejoin(_) => 32,
         // A validator relays the answers of all others to an observer (C18).
         Message::RecoveryAnswer(answer) if answer.latest_vote.is_none() => 8,
         Message::RecoveryAnswer(_) => 32,
@@ -56,6 +56,7 @@ pub(crate) fn uses_shared_budget(message: &Message) -> bool {
             | Message::RoundCertificate(_)
             | Message::Operation(_)
             | Message::LateProposal(_)
+            | Message::Rejoin(_)
     )
 }
 

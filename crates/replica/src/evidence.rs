@@ -1,12 +1,14 @@
 //! Evidence, declarations, rotations and changes that wait for a block.
 
 mod proposal_history;
+mod rejoins;
 
 use std::collections::BTreeMap;
 
 use qledger_registry::{MAX_OPERATION_BYTES, apply_operation};
 use qledger_types::{
-    Declaration, Evidence, Height, MAX_BLOCK_OPERATIONS, Membership, Message, Operation, Signed, ValidatorId, encode,
+    Declaration, Evidence, Height, MAX_BLOCK_OPERATIONS, Membership, Message, Operation, Rejoin, Signed, ValidatorId,
+    encode,
 };
 
 use self::proposal_history::ProposalHistory;
@@ -73,6 +75,8 @@ pub(crate) struct EvidencePool {
     deferred: Vec<Operation>,
     proposal_history: ProposalHistory,
     pending_load_count: usize,
+    /// Each validator's latest announced `rejoin`, verified.
+    rejoins: BTreeMap<qledger_types::ValidatorId, Signed<Rejoin>>,
     /// The first height that this process decides.
     first_height: Height,
 }
@@ -88,6 +92,7 @@ impl EvidencePool {
             operations,
             deferred,
             pending_load_count: 0,
+            rejoins: BTreeMap::new(),
             proposal_history: ProposalHistory::default(),
             first_height: context.get_height(),
         }
@@ -123,6 +128,9 @@ impl EvidencePool {
         let key = OperationKey::from_operation(operation, &self.operations);
         if !key.is_change() && self.operations.get(&key).is_some_and(|pending| pending != operation) {
             return Err("another operation of this kind is waiting for a block".into());
+        }
+        if self.rejoins.values().any(|rejoin| rejoins::is_excused(rejoin, operation)) {
+            return Err("the validator signed these votes before and after a rejoin".into());
         }
         qledger_registry::check_operation_keys(operation).map_err(|error| error.to_string())?;
         self.try_operation(context, &mut Membership::clone(context.get_membership()), operation)

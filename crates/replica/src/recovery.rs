@@ -119,14 +119,14 @@ impl Recovery {
             self.attempt = Attempt::default();
         }
         let Some(previous) = previous else { return };
+        if previous.state != State::Active && self.find_permitted_round(status.height).is_some() {
+            self.permitted_slot = Some((status.height, status.round));
+        }
         match (previous.state, status.state, status.foreign_vote_height) {
             (State::Recovering, State::Abstaining, _) => self.attempt.next_query_ms = 0,
             (State::Abstaining, State::Active, _)
                 if previous.height == status.height && context.validator.is_some() =>
             {
-                if let Some(slot) = self.permitted_slot.as_mut().filter(|(height, _)| *height == status.height) {
-                    *slot = (status.height, status.round);
-                }
                 outbox.push_report(Report::Rejoined { height: status.height, round: status.first_open_round });
             }
             (State::Abstaining | State::Active, State::Recovering, Some(height)) => {
@@ -246,6 +246,16 @@ impl Recovery {
     /// C20: the round from which the signer may be signing slots of `height` a second time.
     pub fn find_permitted_round(&self, height: Height) -> Option<Round> {
         self.permitted_slot.filter(|slot| slot.0 == height).map(|(_, round)| round)
+    }
+
+    /// An earlier process rejoined `height` with a permit.
+    pub fn restore_permitted_height(&mut self, height: Height) {
+        self.permitted_slot = self.permitted_slot.max(Some((height, self.status.map_or(0, |status| status.round))));
+    }
+
+    /// The permit, if the signer may be signing slots of its heights a second time.
+    pub fn find_used_permit(&self) -> Option<&Signed<Rejoin>> {
+        self.permit.as_ref().filter(|permit| self.permitted_slot.is_some_and(|(height, _)| height >= permit.height))
     }
 
     /// Reports the end of the first recovery. The signer's height may be ahead of the block log after a loss of blocks.

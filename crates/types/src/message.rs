@@ -122,6 +122,8 @@ pub enum Message {
     /// Asks for the messages that follow a connected event, because the sender's replica started after that event.
     ResendRequest,
     Diagnosis(crate::Diagnosis),
+    /// The validator has rejoined with this permit, and may sign slots of that height and the next again.
+    Rejoin(Signed<crate::Rejoin>),
 }
 
 impl Message {

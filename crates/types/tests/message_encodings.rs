@@ -138,6 +138,7 @@ fn list_status_messages() -> Vec<Message> {
             can_vote: false,
         }),
         Message::ResendRequest,
+        Message::Rejoin(sign_content(qledger_types::Rejoin { validator: VALIDATOR, height: HEIGHT })),
         Message::RecoveryQuery { nonce },
         Message::RecoveryAnswer(Box::new(RecoveryAnswer { statement, latest_vote })),
         Message::Read(ReadMessage::Query { nonce: 0x31, sequence: 0x32 }),

@@ -12,7 +12,7 @@ fn start_arbiter(handshake_timeout_ms: u64) -> (Network, SecretKey) {
 #[test]
 fn the_hello_encoding_is_frozen() {
     let fields: [&[u8]; 5] = [
-        b"QLNW\x03\0\x3d\0\0\0",
+        b"QLNW\x04\0\x3d\0\0\0",
         &[1; 32],
         b"\x07\0\0\0\0\0\0\0\x09\0",
         b"\xb8\x0b\0\0\0\0\0\0",
@@ -44,7 +44,7 @@ async fn another_wire_version_gets_a_reply_and_no_session() {
     let (network, key) = start_arbiter(5000);
     let hello = b"QLNW\x01\0";
     let error = wire::read_hello(&mut hello.as_slice(), CHAIN_ID).await.unwrap_err();
-    assert_eq!(error.to_string(), "peer uses wire version 1, expected 3");
+    assert_eq!(error.to_string(), "peer uses wire version 1, expected 4");
     assert_closed(send_hello(&network, LOCALHOST, &Tls::new(Arc::new(key.clone())).unwrap(), hello).await.unwrap().0)
         .await;
     assert_eq!(network.get_statistics().established_connections, 0);

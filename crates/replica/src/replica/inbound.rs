@@ -30,6 +30,7 @@ impl Replica {
         messages.extend(self.upgrades.build_message(&self.context));
         messages.extend(self.diagnoses.get_own(&self.context).map(Message::Diagnosis));
         if self.context.peers.get_validator_id(&peer).is_some() {
+            messages.extend(self.evidence.list_rejoin_messages(&self.context, &peer));
             messages.extend(self.consensus.list_round_messages(&self.context));
             messages.extend(self.evidence.list_gossiped().cloned().map(Message::Operation));
             messages.extend(self.recovery.build_query(&self.context));
@@ -185,6 +186,12 @@ impl Replica {
             }
             (Message::Collector(CollectorMessage::Collected(collected)), Some(sender)) => {
                 self.consensus.receive_collected_votes(context, sender, &collected)?
+            }
+            (Message::Rejoin(rejoin), _) => {
+                if self.evidence.record_rejoin(context, outbox, &rejoin) && context.validator == Some(rejoin.validator)
+                {
+                    self.recovery.restore_permitted_height(rejoin.height);
+                }
             }
             (Message::Diagnosis(diagnosis), Some(sender)) => self.diagnoses.record_diagnosis(sender, diagnosis),
             (Message::Collector(CollectorMessage::ProposerReady { height }), _) => {

@@ -77,6 +77,11 @@ impl Replica {
             && let Some(membership) = self.signer.find_membership(context)
             && let Some(request) = self.recovery.poll_proof(context, outbox, membership, votes.get_valid())
         {
+            if let Some(permit) = self.recovery.find_used_permit()
+                && self.evidence.record_rejoin(context, outbox, permit)
+            {
+                outbox.broadcast_message(qledger_types::Message::Rejoin(permit.clone()));
+            }
             self.signer.send_request(outbox, Purpose::Recovery, request);
         }
         self.signer.advance_position(context, outbox, votes.get_round_certificate());

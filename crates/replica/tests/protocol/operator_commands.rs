@@ -2,9 +2,9 @@
 
 use qledger_replica::{Effect, Event, Report};
 use qledger_types::testing::{derive_operator_key, derive_validator_key};
-use qledger_types::{Declaration, Hash, Message, Rejoin, Signable, Signed, ValidatorId, Vote};
+use qledger_types::{Choice, Declaration, Evidence, Hash, Message, Phase, Rejoin, Signable, Signed, ValidatorId, Vote};
 
-use crate::fixture::{CHAIN_ID, Fixture, Options, build_answer, build_empty_block, build_nil_prevote};
+use crate::fixture::{CHAIN_ID, Fixture, Options, build_answer, build_empty_block, build_nil_prevote, sign_vote};
 
 const VALIDATOR: ValidatorId = 1;
 const OTHER_VALIDATOR: ValidatorId = 2;
@@ -111,4 +111,49 @@ fn relayed_declaration_swaps_only_with_an_ordinary_operator_signature() {
     }
     assert_eq!(deliver_declaration(sign_declaration(Declaration::build_standing(VALIDATOR, 3))), Some(1));
     assert_eq!(deliver_declaration(sign_declaration(build_declaration(VALIDATOR))), Some(3));
+}
+
+fn sign_rejoin(validator: ValidatorId, operator: ValidatorId, height: u64) -> Signed<Rejoin> {
+    Rejoin { validator, height }.sign(&CHAIN_ID, &derive_operator_key(operator))
+}
+
+#[test]
+fn test_bug_416_rejoined_validator_proposes_only_if_no_other_does() {
+    for has_other_blocks in [true, false] {
+        let mut fixture = Fixture::boot_validator(0, Options { record: Default::default(), ..Options::default() });
+        fixture.deliver_event(Event::Rejoin(sign_rejoin(0, 0, 1)));
+        [1, 2].into_iter().for_each(|id| fixture.deliver_answer(id, build_answer(0, 0)));
+        fixture.advance_time(1000);
+        fixture.enter_round(4);
+        [1, 2].into_iter().for_each(|id| fixture.deliver_answer(id, build_answer(0, 4)));
+        let announcements =
+            fixture.take_effects(|effect| matches!(effect, Effect::Broadcast(Message::Rejoin(_))).then_some(()));
+        assert_eq!(announcements.len(), 1);
+        // Rounds 7, 11 and 15 are its turns.
+        for round in 5..=15 {
+            fixture.enter_round(round);
+            fixture.advance_time(300);
+            if has_other_blocks && round % 4 == 0 {
+                let block = build_empty_block(&fixture.tip, round, fixture.now.unix_ms);
+                fixture.deliver_proposal(&block);
+                fixture.deliver_failed_prevote(1, &block);
+            }
+        }
+        let rounds = Vec::from_iter(fixture.take_proposed_blocks().iter().map(|block| block.header.round));
+        assert_eq!(rounds, if has_other_blocks { vec![] } else { vec![15] });
+    }
+}
+
+#[test]
+fn test_bug_416_own_operators_permit_excuses_the_double_votes_of_its_height() {
+    for (operator, height, expected_count) in [(0, 1, 0), (1, 1, 1), (0, 2, 1)] {
+        let mut fixture = Fixture::boot_validator(3, Options::default());
+        let [first, second] =
+            [Choice::Nil, Choice::Failed(Hash::ZERO)].map(|choice| Box::new(sign_vote(0, 0, Phase::Prevote, choice)));
+        let evidence = Message::Operation(qledger_types::Operation::Evidence(Evidence::DoubleVote { first, second }));
+        for message in [evidence.clone(), Message::Rejoin(sign_rejoin(0, operator, height)), evidence] {
+            fixture.deliver_message(1, message);
+        }
+        assert_eq!(fixture.get_status().pending_operations.len(), expected_count);
+    }
 }

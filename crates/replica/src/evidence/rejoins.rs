@@ -1,0 +1,36 @@
+//! A validator that rejoined with a permit cannot know its earlier votes, so they are no evidence against it (C20).
+
+use qledger_types::{Evidence, Message, Operation, Rejoin, Signed};
+
+use super::EvidencePool;
+use crate::context::Context;
+use crate::outbox::Outbox;
+
+/// A double proposal is never excused (P5).
+pub(super) fn is_excused(rejoin: &Rejoin, operation: &Operation) -> bool {
+    matches!(operation, Operation::Evidence(Evidence::DoubleVote { first, .. })
+        if first.validator == rejoin.validator && matches!(first.height.checked_sub(rejoin.height), Some(0 | 1)))
+}
+
+impl EvidencePool {
+    /// Returns whether `rejoin` is new and signed by its validator's operator.
+    pub fn record_rejoin(&mut self, context: &Context, outbox: &mut Outbox, rejoin: &Signed<Rejoin>) -> bool {
+        let validator = context.get_membership().get_active(rejoin.validator);
+        if self.rejoins.get(&rejoin.validator).is_some_and(|known| known.height >= rejoin.height)
+            || !validator.is_some_and(|validator| rejoin.is_signed_by(&validator.operator_key, &*context.verifier))
+        {
+            return false;
+        }
+        self.rejoins.insert(rejoin.validator, rejoin.clone());
+        if self.operations.extract_if(.., |_, operation| is_excused(rejoin, operation)).count() > 0 {
+            self.store_operations(context, outbox);
+        }
+        true
+    }
+
+    /// For a new connection. The peer's own permit restores what its restart has lost.
+    pub fn list_rejoin_messages(&self, context: &Context, peer: &qledger_types::PublicKey) -> Vec<Message> {
+        let ids = context.validator.into_iter().chain(context.peers.get_validator_id(peer));
+        ids.filter_map(|id| self.rejoins.get(&id)).cloned().map(Message::Rejoin).collect()
+    }
+}
