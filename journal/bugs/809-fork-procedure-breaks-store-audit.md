@@ -11,3 +11,15 @@
 **Suggested fix.** Select packs and checkpoints by the hash chain that leads to the trusted header, and try a height's other copies before failing. Say in the runbook what happens to a store.
 
 **Test.** `testing/regressions/test_bug_809_fork_procedure_breaks_store_audit.py`, an expected failure.
+# Bug 809
+
+Found in 04284e4 by a model tester. After the fork procedure, the audit of a store failed on the kept history.
+
+**Cause.** It took the first intact pack of each height, from either branch.
+
+**Fix.** If a block fails where the store has two histories, it audits the ancestors of the store's last block. The network or the trusted header still confirms the result.
+
+**Cost.** Such an audit reads the store up to three times, and is one range without parallel jobs. It still fails while the abandoned branch is the longer one, or if
+`--from-height` or `--to-height` selects that branch. Speed was not measured.
+
+**Test.** `test_bug_809_*`.

@@ -5,10 +5,9 @@ import shutil
 from cluster import Cluster
 from cluster_operations import build_fork
 from polling import wait_for_value
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 
-@mark_known_bug(809)
 def test_bug_809_store_audit_passes_the_kept_branch():
     with Cluster(interval_ms=50) as cluster:
         (cluster.directory / "store").mkdir()

@@ -18,7 +18,7 @@ mod uploader;
 
 pub use config::{ArchiveConfig, S3Config};
 pub use history::{ArchiveStatistics, ArchivedHistory};
-pub use listing::ArchiveListing;
+pub use listing::{ArchiveListing, Branch};
 pub use scrub::ArchiveScrub;
 pub use store::ArchiveError;
 pub use uploader::{Uploader, UploaderHandle};

@@ -8,6 +8,7 @@ use std::path::Path;
 use anyhow::{Context, Result, anyhow};
 use qledger_storage::{Head, unpack_block};
 use qledger_types::{Batch, FinalizedBlock, Hash, Height};
+use rangemap::RangeMap;
 
 use crate::config::ArchiveConfig;
 use crate::format::{
@@ -23,13 +24,27 @@ pub struct ArchiveListing {
     packs: Vec<ObjectReference>,
     /// The blocks of the last pack read.
     packed_blocks: BTreeMap<Height, Vec<u8>>,
+    cached_pack: Option<ObjectReference>,
+    /// Restricts the reads of its heights.
+    pub branch: Branch,
 }
+
+/// For each height, a pack with the block of one hash chain.
+#[derive(Clone, Default)]
+pub struct Branch(RangeMap<Height, ObjectReference>);
 
 type BlockWithBatches = (FinalizedBlock, Vec<std::sync::Arc<Batch>>);
 
 impl ArchiveListing {
     pub fn open(config: &ArchiveConfig, chain_id: Hash) -> Result<Self> {
-        Ok(Self { store: Store::open(config, &chain_id)?, chain_id, packs: Vec::new(), packed_blocks: BTreeMap::new() })
+        Ok(Self {
+            store: Store::open(config, &chain_id)?,
+            chain_id,
+            packs: Vec::new(),
+            packed_blocks: BTreeMap::new(),
+            cached_pack: None,
+            branch: Branch::default(),
+        })
     }
 
     fn list_references(&self, directory: &str) -> ArchiveResult<Vec<ObjectReference>> {
@@ -70,22 +85,56 @@ impl ArchiveListing {
 
     /// Returns `None` unless some writer stored an intact copy with its batches.
     pub fn read_block(&mut self, height: Height) -> Result<Option<BlockWithBatches>> {
-        if let Some(block) = self.unpack_cached(height) {
+        match self.branch.0.get(&height).copied() {
+            Some(pack) => self.read_from_pack(pack, height),
+            None => self.find_block(height, |_| true),
+        }
+    }
+
+    fn read_from_pack(&mut self, pack: ObjectReference, height: Height) -> Result<Option<BlockWithBatches>> {
+        if self.cached_pack != Some(pack) {
+            match self.read_value::<Vec<Vec<u8>>>(&pack.build_pack_name(), &pack.hash) {
+                Err(ArchiveError::Damaged(_)) => return Ok(None),
+                blocks => self.packed_blocks = pack.get_heights().zip(blocks?).collect(),
+            }
+            self.cached_pack = Some(pack);
+        }
+        Ok(self.unpack_cached(height))
+    }
+
+    /// The first intact copy whose block hash satisfies `is_match`. Its pack stays cached.
+    fn find_block(&mut self, height: Height, is_match: impl Fn(Hash) -> bool) -> Result<Option<BlockWithBatches>> {
+        let is_selected = |(finalized, _): &BlockWithBatches| is_match(finalized.block.header.compute_hash());
+        if let Some(block) = self.unpack_cached(height).filter(is_selected) {
             return Ok(Some(block));
         }
         if !self.packs.iter().any(|pack| pack.get_heights().contains(&height)) {
             self.packs = self.list_references(&build_pack_directory(height))?;
         }
-        for pack in self.packs.iter().filter(|pack| pack.get_heights().contains(&height)) {
-            match self.read_value::<Vec<Vec<u8>>>(&pack.build_pack_name(), &pack.hash) {
-                Err(ArchiveError::Damaged(_)) => continue,
-                blocks => self.packed_blocks = pack.get_heights().zip(blocks?).collect(),
-            }
-            if let Some(block) = self.unpack_cached(height) {
+        for pack in self.packs.clone().into_iter().filter(|pack| pack.get_heights().contains(&height)) {
+            if let Some(block) = self.read_from_pack(pack, height)?.filter(is_selected) {
                 return Ok(Some(block));
             }
         }
         Ok(None)
+    }
+
+    /// Whether the store has two different blocks at `height`, as after a fork.
+    pub fn has_conflict(&mut self, height: Height) -> Result<bool> {
+        let Some((first, _)) = self.find_block(height, |_| true)? else { return Ok(false) };
+        Ok(self.find_block(height, |hash| hash != first.block.header.compute_hash())?.is_some())
+    }
+
+    /// The ancestors of the store's last block, down to `first_height`. `None` if one is missing.
+    pub fn trace_longest_branch(&mut self, first_height: Height) -> Result<Option<Branch>> {
+        let (mut branch, mut expected_hash) = (Branch::default(), None);
+        for height in (first_height..=self.find_last_height()?.unwrap_or(0)).rev() {
+            let block = self.find_block(height, |hash| expected_hash.is_none_or(|expected| hash == expected))?;
+            let Some(((finalized, _), pack)) = block.zip(self.cached_pack) else { return Ok(None) };
+            expected_hash = Some(finalized.block.header.parent_hash);
+            branch.0.insert(height..height + 1, pack);
+        }
+        Ok(Some(branch))
     }
 
     /// Writes the checkpoint file of `height` to `path`, and returns its unverified head.

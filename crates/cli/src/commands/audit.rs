@@ -65,6 +65,9 @@ struct Auditor {
     progress: Progress,
     /// The first error, which stops the other ranges.
     failure: OnceLock<anyhow::Error>,
+    /// The height of the first block that failed.
+    failed_height: OnceLock<Height>,
+    branch: qledger_archive::Branch,
 }
 
 pub fn run_command(mut arguments: Arguments) -> Result<ExitCode> {
@@ -89,8 +92,17 @@ pub fn run_command(mut arguments: Arguments) -> Result<ExitCode> {
     let location = source::describe_location(&arguments.source)?;
     let progress =
         Progress::open(arguments.progress_file.clone(), chain_id, &program, location, last_height - bounds[0])?;
-    let mut auditor = Auditor { arguments, genesis, program, progress, failure: OnceLock::new() };
-    let reports = auditor.audit_ranges(bounds)?;
+    let mut auditor = Auditor {
+        arguments,
+        genesis,
+        program,
+        progress,
+        failure: OnceLock::new(),
+        failed_height: OnceLock::new(),
+        branch: Default::default(),
+    };
+    let reports =
+        auditor.audit_ranges(bounds).or_else(|error| auditor.audit_longest_branch(bounds[0], last_height, error))?;
     let last = &reports[reports.len() - 1];
     let trusted_header = auditor
         .confirm_tip(bounds[0], &last.certified)
@@ -115,6 +127,33 @@ pub fn run_command(mut arguments: Arguments) -> Result<ExitCode> {
 }
 
 impl Auditor {
+    fn open_source(&self) -> Result<Source> {
+        let mut source = Source::open(&self.arguments.source, self.genesis.compute_chain_id())?;
+        if let Source::Store(listing) = &mut source {
+            listing.branch = self.branch.clone();
+        }
+        Ok(source)
+    }
+
+    /// Returns `error` unless the store has both branches of a fork where it occurred. The new audit is one range,
+    /// because a checkpoint can belong to the other branch.
+    fn audit_longest_branch(
+        &mut self,
+        start_height: Height,
+        last_height: Height,
+        error: anyhow::Error,
+    ) -> Result<Vec<RangeReport>> {
+        let (Some(height), Source::Store(mut listing)) = (self.failed_height.take(), self.open_source()?) else {
+            return Err(error);
+        };
+        if !listing.has_conflict(height)? && !listing.has_conflict(height - 1)? {
+            return Err(error);
+        }
+        crate::output::print_progress!("the store has two histories at height {height}; auditing the longer one");
+        self.branch = listing.trace_longest_branch(start_height + 1)?.ok_or(error)?;
+        self.audit_ranges(&[start_height, last_height])
+    }
+
     /// Audits the heights between each two consecutive `bounds`.
     fn audit_ranges(&mut self, bounds: &[Height]) -> Result<Vec<RangeReport>> {
         let (queue, reports) = (Mutex::new(bounds.windows(2)), Mutex::new(Vec::new()));
@@ -157,7 +196,7 @@ impl Auditor {
     /// Audits the blocks after the checkpoint of `start_height`.
     fn audit_range(&self, start_height: Height, last_height: Height) -> Result<RangeReport> {
         let (arguments, chain_id) = (&self.arguments, self.genesis.compute_chain_id());
-        let mut source = Source::open(&arguments.source, chain_id)?;
+        let mut source = self.open_source()?;
         let download_directory = (start_height > 0).then(tempfile::tempdir).transpose()?;
         let (start, checkpoint_path) = if let Some(directory) = &download_directory {
             let path = directory.path().join("checkpoint");
@@ -185,7 +224,9 @@ impl Auditor {
                 audit.check_block(finalized, &batches)?;
                 self.check_trusted_header(&audit.tip)
             };
-            check_height().with_context(|| format!("the audit FAILED at height {height}"))?;
+            check_height()
+                .inspect_err(|_| _ = self.failed_height.set(height))
+                .with_context(|| format!("the audit FAILED at height {height}"))?;
             self.progress.add_heights(1);
         }
         let report = RangeReport::new(
@@ -200,7 +241,7 @@ impl Auditor {
     /// Confirms the last audited block, whose hash chain covers all earlier ones and the checkpoint of `start_height`.
     fn confirm_tip(&self, start_height: Height, certified: &CertifiedHeader) -> Result<String> {
         let (network, last_height) = (&self.arguments.network, certified.header.height);
-        let mut source = Source::open(&self.arguments.source, self.genesis.compute_chain_id())?;
+        let mut source = self.open_source()?;
         let audited_heights = start_height..=last_height;
         let mut contains_trusted =
             network.trusted_header.is_some_and(|trusted| audited_heights.contains(&trusted.height));
