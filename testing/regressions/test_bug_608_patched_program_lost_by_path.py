@@ -6,10 +6,9 @@ from cluster import Cluster
 from cluster_operations import has_dispute, send_trace_transfer
 from devnet_process import find_program
 from polling import poll_until
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 
-@mark_known_bug(608)
 def test_bug_608_patched_program_survives_another_config_path():
     with Cluster() as cluster:
         (cluster.directory / "bin").mkdir()

@@ -4,10 +4,9 @@ import shutil
 
 from cluster import Cluster
 from devnet_process import find_program
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 
-@mark_known_bug(609)
 def test_bug_609_ended_program_does_not_return():
     with Cluster() as cluster:
         cluster.start_network()

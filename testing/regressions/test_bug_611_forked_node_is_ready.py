@@ -4,10 +4,9 @@ import time
 
 from cluster import Cluster
 from cluster_operations import build_fork
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 
-@mark_known_bug(611)
 def test_bug_611_forked_node_is_not_ready():
     with Cluster(interval_ms=100) as cluster:
         build_fork(cluster, first_length=10, second_length=40)

@@ -6,12 +6,11 @@ from playwright.sync_api import expect
 
 from cluster import Cluster
 from polling import wait_for_value
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 pytest_plugins = ["browser_fixtures"]
 
 
-@mark_known_bug(615)
 def test_bug_615_page_lookups_answer_in_a_halt(page):
     with Cluster() as cluster:
         cluster.start_network()

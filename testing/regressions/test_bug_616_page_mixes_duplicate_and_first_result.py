@@ -7,12 +7,11 @@ from playwright.sync_api import expect
 from cluster import Cluster
 from cluster_clients import open_account, settle_transactions, submit_transactions
 from qledger import Transfer
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 pytest_plugins = ["browser_fixtures"]
 
 
-@mark_known_bug(616)
 def test_bug_616_page_fields_describe_one_transaction(page):
     with Cluster() as cluster:
         cluster.start_network()

@@ -131,7 +131,7 @@ def assert_page_shows(page: Page, network: Network, query: str, *expected_texts:
     page.goto(network.devnet.urls[0])
     page.fill("#lookup", query)
     page.press("#lookup", "Enter")
-    expect(page.locator("#lookup-result dl")).to_be_visible()
+    expect(page.locator("#lookup-result dl").first).to_be_visible()
     text = page.text_content("#lookup-result") or ""
     assert all(expected in text for expected in expected_texts), text
 

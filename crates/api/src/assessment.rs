@@ -13,6 +13,7 @@ use qledger_types::{ChainTip, Membership, ValidatorId};
 const HALT_INTERVAL_COUNT: u64 = 5;
 /// A running replica publishes four snapshots a second, and a working disk stores a block in milliseconds.
 pub const STALL_AGE_MS: u64 = 5000;
+pub const FORK_MESSAGE: &str = "the node has stopped, because it holds two conflicting certificates";
 
 pub struct Assessment {
     pub state: NodeState,

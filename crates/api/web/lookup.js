@@ -18,8 +18,8 @@ const createCode = (text) => [createElement("code", "", text)];
 
 const formatFrozen = (frozen) => frozen && (["debits", "credits"].filter((side) => frozen[side]).join(" and ") || "nothing");
 
-async function lookUpAccount(id) {
-  const account = await fetchJson(`accounts/${id}`);
+async function lookUpAccount(readJson, id) {
+  const account = await readJson(`accounts/${id}`);
   const fields = createFieldList({
     Account: account.id,
     Balance: formatInteger(account.balance),
@@ -39,7 +39,7 @@ async function lookUpAccount(id) {
     (entry.amount === "0" ? "" : { debit: "−", credit: "+" }[entry.direction]) + formatInteger(entry.amount),
     formatInteger(entry.balance),
   ];
-  const statement = await fetchJson(`accounts/${id}/statement?after_entry=${afterEntry}&limit=${RECENT_ENTRY_COUNT}`).then(
+  const statement = await readJson(`accounts/${id}/statement?after_entry=${afterEntry}&limit=${RECENT_ENTRY_COUNT}`).then(
     (page) => createTable(["Entry", "Height", "Kind", "Counterparty", "Amount", "Balance"], page.entries.reverse().map(formatEntry), "No entries."),
     (error) => createElement("p", "muted", error.message),
   );
@@ -55,7 +55,7 @@ function createPayment(view) {
   const formatOptional = (value) => (value == null ? null : formatInteger(value));
   const hasAmount = (view.payer ?? view.payee) !== null;
   const fields = createFieldList({
-    Status: createStatusBadge(view.duplicate?.is_retry === false ? "not executed" : view.state),
+    Status: createStatusBadge(view.state),
     Reason: view.reason,
     Kind: view.operation,
     From: view.payer,
@@ -73,24 +73,28 @@ function createPayment(view) {
     Transaction: createCode(view.id),
   });
   const legs = view.legs.map((leg) => [leg.to, formatInteger(leg.amount), leg.reason ?? ""]);
-  return [createElement("p", "", view.summary), fields, ...(legs.length ? [createTable(["To", "Amount", "Reason"], legs)] : [])];
+  const duplicate = view.duplicate?.is_retry === false ? [
+    createFieldList({ Status: createStatusBadge("not executed"), Height: formatInteger(view.duplicate.height), Transaction: createCode(view.duplicate.id) }),
+    createElement("p", "muted", "Another transaction used its reference:"),
+  ] : [];
+  return [createElement("p", "", view.summary), ...duplicate, fields, ...(legs.length ? [createTable(["To", "Amount", "Reason"], legs)] : [])];
 }
 
-async function lookUpTransaction(id) {
-  const { status, message, view } = await fetchJson(`transactions/${id}`);
+async function lookUpTransaction(readJson, id) {
+  const { status, message, view } = await readJson(`transactions/${id}`);
   if (view) return createPayment(view);
   return [createFieldList({ Status: createStatusBadge(status) }), createElement("p", "muted", message ?? STATUS_NOTES[status])];
 }
 
-async function lookUpPayment(account, reference) {
-  const { view, height, known_from: knownFrom } = await fetchJson(`accounts/${account}/payments/${reference}`);
+async function lookUpPayment(readJson, account, reference) {
+  const { view, height, known_from: knownFrom } = await readJson(`accounts/${account}/payments/${reference}`);
   if (view) return createPayment(view);
   const note = `No block from ${formatInteger(knownFrom)} to ${formatInteger(height)} has a unique payment with this reference. It may be pending.`;
   return [createFieldList({ Status: createStatusBadge("unknown") }), createElement("p", "muted", note)];
 }
 
-async function lookUpBlock(height) {
-  const block = await fetchJson(`blocks/${height.replaceAll(",", "")}`);
+async function lookUpBlock(readJson, height) {
+  const block = await readJson(`blocks/${height.replaceAll(",", "")}`);
   return [createFieldList({
     Block: formatInteger(block.height),
     Time: new Date(block.time_ms).toISOString(),
@@ -112,7 +116,14 @@ const LOOKUPS = [
 async function lookUpText(text) {
   for (const [pattern, lookUpMatch] of LOOKUPS) {
     const match = pattern.exec(text);
-    if (match) return lookUpMatch(...match.slice(1));
+    if (!match) continue;
+    return lookUpMatch(fetchJson, ...match.slice(1)).catch(async (error) => {
+      if (error.code !== "partitioned") throw error;
+      const { height } = await fetchJson("status");
+      const readLocally = (path) => fetchJson(`${path}${path.includes("?") ? "&" : "?"}min_height=${height}`);
+      const note = `As of this node's block ${formatInteger(height)}. Too few validators confirm that it is the latest, so this may be stale.`;
+      return [createElement("p", "notice warning", note), ...await lookUpMatch(readLocally, ...match.slice(1))];
+    });
   }
   throw new Error(`"${text.slice(0, 80)}" is neither an account id, a transaction id of 64 hexadecimal digits, "block" and a height, `
     + "nor an account id and a reference.");

@@ -103,6 +103,9 @@ pub struct Config {
     /// What [`Self::load`] ignored in the file.
     #[serde(skip)]
     pub warnings: Vec<String>,
+    /// `executors` with their paths as the file has them, which do not depend on how that file was named.
+    #[serde(skip)]
+    pub written_executors: Option<BTreeMap<String, Program>>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -231,6 +234,7 @@ impl Config {
             storage: StorageSettings::default(),
             log: LogConfig::default(),
             warnings: Vec::new(),
+            written_executors: None,
         }
     }
 
@@ -243,6 +247,7 @@ impl Config {
             // Only errors from the text have line numbers.
             let mut config: Self = if warnings.is_empty() { parse_toml(&text)? } else { table.try_into()? };
             config.warnings = warnings;
+            config.written_executors = Some(config.executors.clone()).filter(|tables| !tables.is_empty());
             config.resolve_paths(std::path::absolute(path)?.parent().context("the path has no parent directory")?);
             config.validate_settings()?;
             anyhow::Ok(config)

@@ -22,7 +22,7 @@ pub fn check_dependencies(config: &Config, genesis: &Genesis, is_built_in: impl 
         rustix::fs::access(config.data_dir.join("."), Access::READ_OK | Access::WRITE_OK)
             .with_context(|| format!("cannot write to data_dir {}", config.data_dir.display()))?;
     }
-    let (mut programs, current_binary) = (config.executors.clone(), std::env::current_exe()?);
+    let (mut programs, current_binary) = (crate::programs::list_next_programs(config)?, std::env::current_exe()?);
     for name in genesis.implementations.iter().filter(|name| is_built_in(name)) {
         programs.entry(name.clone()).or_insert_with(|| Program::from_binary(current_binary.clone(), name));
     }

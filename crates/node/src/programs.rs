@@ -5,7 +5,7 @@ use std::fs;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use qledger_execution::Program;
 use qledger_storage::DataDirectory;
@@ -57,26 +57,22 @@ fn write_copies(data_dir: &Path, replacements: &Replacements) -> Result<()> {
     Ok(())
 }
 
-/// Returns the first intact copy, and repairs the other. Without one, the node must not guess: the configured program
+/// Returns the first intact copy, and any damage. Without one, the node must not guess: the configured program
 /// may be the faulty one that a swap replaced.
-fn recover_replacements(directory: &DataDirectory) -> Result<Replacements> {
+fn read_replacements(data_dir: &Path) -> Result<(Option<Replacements>, Vec<String>)> {
     let (mut intact, mut errors) = (None, Vec::new());
-    for path in FILE_NAMES.map(|name| directory.get_path().join(name)) {
+    for path in FILE_NAMES.map(|name| data_dir.join(name)) {
         match read_copy(&path) {
             Ok(copy) => intact = intact.or(copy),
             Err(error) => errors.push(format!("{} is damaged: {error}", path.display())),
         }
     }
-    match &intact {
-        Some(replacements) => write_copies(directory.get_path(), replacements)?,
-        None if errors.is_empty() => {}
-        None => bail!(
-            "{}; the programs of earlier swaps are unknown, so name them under [executors] and delete each damaged file",
-            errors.join("; ")
-        ),
-    }
-    errors.iter().for_each(|error| directory.report_damage(error));
-    Ok(intact.unwrap_or_default())
+    ensure!(
+        intact.is_some() || errors.is_empty(),
+        "{}; the programs of earlier swaps are unknown, so name them under [executors] and delete each damaged file",
+        errors.join("; ")
+    );
+    Ok((intact, errors))
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -87,23 +83,55 @@ struct Replacement {
     configured: Option<Program>,
 }
 
+fn get_written_tables(config: &Config) -> &BTreeMap<String, Program> {
+    config.written_executors.as_ref().unwrap_or(&config.executors)
+}
+
+impl Replacement {
+    fn is_in_effect(&self, name: &str, config: &Config) -> bool {
+        let resolve_links = |program: &Program| {
+            (fs::canonicalize(&program.path).unwrap_or(program.path.clone()), program.arguments.clone())
+        };
+        self.configured.as_ref() == get_written_tables(config).get(name)
+            // Earlier releases stored the resolved path.
+            || (self.configured.as_ref().zip(config.executors.get(name)))
+                .is_some_and(|(stored, resolved)| stored.path.is_absolute() && resolve_links(stored) == resolve_links(resolved))
+    }
+}
+
+/// The programs of the configuration and of swaps that the next start would use. It needs no lock on the directory.
+pub fn list_next_programs(config: &Config) -> Result<BTreeMap<String, Program>> {
+    let (replacements, _) = read_replacements(&config.data_dir)?;
+    let current = replacements.into_iter().flatten().filter(|(name, entry)| entry.is_in_effect(name, config));
+    Ok(config.executors.clone().into_iter().chain(current.map(|(name, entry)| (name, entry.program))).collect())
+}
+
 pub struct Programs {
     data_dir: PathBuf,
     /// Resolved at start, because the kernel's answer changes once the binary is replaced on disk.
     current_binary: PathBuf,
     configured: BTreeMap<String, Program>,
+    written_tables: BTreeMap<String, Program>,
     replacements: Mutex<Replacements>,
 }
 
 impl Programs {
     pub fn load(config: &Config, directory: &DataDirectory) -> Result<Self> {
-        let mut replacements = recover_replacements(directory)?;
-        replacements.retain(|name, replacement| replacement.configured.as_ref() == config.executors.get(name));
+        let (mut replacements, errors) = read_replacements(directory.get_path())?;
+        errors.iter().for_each(|error| directory.report_damage(error));
+        if let Some(replacements) = &mut replacements {
+            for (name, ended) in replacements.extract_if(.., |name, entry| !entry.is_in_effect(name, config)) {
+                let program = ended.program.path.display();
+                tracing::warn!(%program, "[executors.{name}] has changed, which ends the program of a swap");
+            }
+            write_copies(directory.get_path(), replacements)?;
+        }
         Ok(Self {
             data_dir: config.data_dir.clone(),
             current_binary: std::env::current_exe().context("cannot find the current binary")?,
             configured: config.executors.clone(),
-            replacements: replacements.into(),
+            written_tables: get_written_tables(config).clone(),
+            replacements: replacements.unwrap_or_default().into(),
         })
     }
 
@@ -121,7 +149,7 @@ impl Programs {
     pub fn replace_program(&self, name: &str, program: Program) -> Result<()> {
         let mut replacements = self.replacements.lock();
         let mut updated = replacements.clone();
-        updated.insert(name.into(), Replacement { program, configured: self.configured.get(name).cloned() });
+        updated.insert(name.into(), Replacement { program, configured: self.written_tables.get(name).cloned() });
         write_copies(&self.data_dir, &updated)?;
         *replacements = updated;
         Ok(())

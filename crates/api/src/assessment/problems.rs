@@ -9,7 +9,7 @@ use qledger_storage::Ledger;
 use qledger_types::Height;
 use tokio::time::Instant;
 
-use super::{Assessment, STALL_AGE_MS, assess_node, format_share};
+use super::{Assessment, FORK_MESSAGE, STALL_AGE_MS, assess_node, format_share};
 use crate::context::Context;
 use crate::error::{ApiError, ApiResult};
 
@@ -31,6 +31,7 @@ impl Assessment {
     /// Fails if the network may be finalizing blocks that this node does not get.
     fn check_following(&self) -> ApiResult<()> {
         let (code, message) = match self.state {
+            NodeState::Forked => (ErrorCode::Unhealthy, FORK_MESSAGE),
             NodeState::Stalled => (ErrorCode::Unhealthy, "the node is stalled; check its disk and signer"),
             _ if self.is_isolated => {
                 (ErrorCode::Partitioned, "the node gets no blocks, and reaches too few validators")
@@ -57,6 +58,9 @@ impl Assessment {
 
 impl Context {
     pub fn describe_problem(&self, assessment: Option<&Assessment>) -> Option<String> {
+        if assessment.is_some_and(|assessment| assessment.state == NodeState::Forked) {
+            return Some(FORK_MESSAGE.into());
+        }
         let Some(assessment) = assessment.filter(|assessment| assessment.reachable_stake > 0) else {
             return (!self.node.has_peer()).then(|| NO_PEER_MESSAGE.into());
         };

@@ -189,6 +189,9 @@ pub async fn get_readiness(State(context): State<Arc<Context>>) -> ApiResult<Jso
     let (health, assessment) = (check_health(&context)?, take_snapshot(&context).assessment);
     match health {
         _ if context.node.get_ledger().is_some_and(|ledger| ledger.is_state_damaged()) => Err(ApiError::from_damage()),
+        Health { state: NodeState::Forked, .. } => {
+            Err(ApiError::new(ErrorCode::Unhealthy, crate::assessment::FORK_MESSAGE))
+        }
         Health { state: NodeState::Stalled, height } => {
             Err(ApiError::new(ErrorCode::Unhealthy, format!("the node is stalled at height {height}; check its disk")))
         }
