@@ -8,4 +8,4 @@ Found in 04284e4 by a model tester. A backfilling node answered a past balance a
 
 **Cost.** None. A race gives 410 or 503. Speed was not measured.
 
-**Test.** `test_bug_301_*`.
+**Test.** `test_bug_301_*`. They failed with the fix removed.

@@ -8,4 +8,4 @@ Found in 04284e4 by a model tester. A joiner on a chain older than a day never f
 
 **Cost.** A new sync request. A node that reaches under a third of the stake with that block lacks the batches of each lane's first block above a gap that its archive does not cover. Backfilled manifests omit `lane_sequences`, so 04284e4 must not backfill in this directory again. Speed was not measured.
 
-**Test.** `test_bug_302_*`.
+**Test.** `test_bug_302_*`. The restore scenario of bug 306 failed on 04284e4, also for the transactions of backfilled blocks, and without the search of archived blocks. The tests of this name were not run without the fix.

@@ -8,4 +8,4 @@ Found in 04284e4 by a model tester. Missing blocks at the start of a volume were
 
 **Cost.** Pruning can wait an hour. Speed was not measured.
 
-**Test.** `test_bug_304_*`.
+**Test.** `test_bug_304_*`. It failed with the fix removed.

@@ -8,4 +8,4 @@ Found in 04284e4 by a model tester. After a disk replacement, a briefly absent o
 
 **Cost.** A damaged volume that is partly on the disk stops pruning, with an error, until the object is restored. Speed was not measured.
 
-**Test.** `test_bug_305_*`.
+**Test.** `test_bug_305_*`. It failed with the fix removed.

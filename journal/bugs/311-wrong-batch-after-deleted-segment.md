@@ -8,4 +8,4 @@ Found in 04284e4 by a model tester. After its last batch segment was deleted, a 
 
 **Cost.** One header hash per read. Speed was not measured.
 
-**Test.** `test_bug_311_*`.
+**Test.** `test_bug_311_*`. The Rust test failed with the fix removed. The network test depends on timing, and passed in one run on 04284e4.

@@ -8,4 +8,4 @@ Found in 04284e4 by a model tester. A bad sector in the last batch segment preve
 
 **Cost.** None. Speed was not measured.
 
-**Test.** `test_bug_319_*`.
+**Test.** `test_bug_319_*`. The one in `testing/regressions` failed on 04284e4.

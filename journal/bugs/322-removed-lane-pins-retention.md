@@ -8,4 +8,4 @@ Found in 04284e4 by a model tester. A node that missed a validator's removal nev
 
 **Cost.** None. Speed was not measured.
 
-**Test.** `test_bug_322_*`.
+**Test.** `test_bug_322_*`. The one in `testing/regressions` failed on 04284e4.

@@ -8,4 +8,4 @@ Found in 04284e4 by a model tester. During an outage of the store, a recent cut-
 
 **Cost.** None. Speed was not measured.
 
-**Test.** `test_bug_324_*`.
+**Test.** `test_bug_324_*`. The one in `testing/regressions` failed on 04284e4.

@@ -8,4 +8,4 @@ Found in 04284e4 by a model tester. Damage to an archived object was found only 
 
 **Cost.** Up to 8 requests a second, or about 90 GB a day with full packs (extrapolated). At 15,000 transfers/s the archive grows faster than that, so the scrub is a sample. Speed was not measured.
 
-**Test.** `test_bug_707_*`.
+**Test.** `test_bug_707_*`. The one in `testing/regressions` failed on 04284e4.

@@ -22,4 +22,4 @@ the state (Y11). A quarantine was considered and not built: it must also cover t
 
 **Cost.** An honest old disk is refused too if the validators have pruned its newest block. A node without `trusted_header`, and one that 04284e4 has already synced, is not checked.
 
-**Test.** `test_bug_801_*`.
+**Test.** `test_bug_801_*`. The one in `testing/regressions` failed on 04284e4.

@@ -19,4 +19,4 @@ Found in 04284e4 by a model tester. One peer with 2 s of latency limited a backf
 
 **Cost.** Nearby peers get more of the requests. Speed was not measured.
 
-**Test.** `test_bug_803_*`.
+**Test.** `test_bug_803_*`. The Rust test failed with the fix removed. The network test passed in one run on 04284e4.

@@ -19,4 +19,4 @@ Found in 04284e4 by a model tester. A node with `trusted_header` fetched every b
 
 **Cost.** None known. Speed was not measured. The status still shows no height until the header is reached.
 
-**Test.** `test_bug_804_*`.
+**Test.** `test_bug_804_*`. The one in `testing/regressions` failed on 04284e4.

@@ -22,4 +22,4 @@ Found in 04284e4 by a model tester. After the fork procedure, the audit of a sto
 **Cost.** Such an audit reads the store up to three times, and is one range without parallel jobs. It still fails while the abandoned branch is the longer one, or if
 `--from-height` or `--to-height` selects that branch. Speed was not measured.
 
-**Test.** `test_bug_809_*`.
+**Test.** `test_bug_809_*`. The one in `testing/regressions` failed on 04284e4.

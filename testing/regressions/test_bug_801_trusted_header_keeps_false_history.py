@@ -6,12 +6,12 @@ import time
 from cluster import Cluster
 from cluster_operations import add_observer, rotate_validator_key
 from polling import wait_for_value
-from regression import check_regression
+from regression import check_regression, mark_known_bug
 
 OBSERVER = 4
 
 
-def test_bug_801_trusted_header_excludes_a_stored_false_history():
+def check_false_history(has_trusted_header):
     with Cluster(interval_ms=50) as cluster:
         cluster.configure_nodes({"storage.checkpoint_interval": 4, "storage.retain_heights": 128})
         add_observer(cluster, OBSERVER)
@@ -34,9 +34,19 @@ def test_bug_801_trusted_header_excludes_a_stored_false_history():
         cluster.start_network()
         cluster.wait_for_blocks(0, 40)
         seeds = [cluster.mesh_addresses[index] for index in cluster.indexes]
-        cluster.configure_nodes({"trusted_header": cluster.run_command("header"), "network.seeds": seeds}, OBSERVER)
+        header = cluster.run_command("header") if has_trusted_header else None
+        cluster.configure_nodes({"trusted_header": header, "network.seeds": seeds}, OBSERVER)
         cluster.start_nodes(OBSERVER)
         wait_for_value(lambda: cluster.processes[OBSERVER].poll() is not None or cluster.is_ready(OBSERVER))
         time.sleep(10)
         with check_regression():
             assert cluster.get_json(OBSERVER, f"/v1/transactions/{receipt['id']}").get("status") != "settled"
+
+
+def test_bug_801_trusted_header_excludes_a_stored_false_history():
+    check_false_history(has_trusted_header=True)
+
+
+@mark_known_bug(801)
+def test_bug_801_state_sync_without_trusted_header_excludes_a_stored_false_history():
+    check_false_history(has_trusted_header=False)
