@@ -1,0 +1,11 @@
+# Bug 840: An upgraded node cannot fetch evidence from peers that all run 04284e4
+
+**Open.** A model tester found it on 3a4ee6e.
+
+**How it showed.** A double proposal is recorded. An upgraded, pruning node with an empty disk still answers `/v1/evidence` with 410 after 30 s, although its peers hold the block (2 of 2 runs). The fix of bug 308 caused this.
+
+**Cause.** `fill_evidence` (crates/sync/src/backfill/memberships.rs) sends only `Request::Evidence`, which 04284e4 refuses. The fetch of the block was removed, with its test.
+
+**Suggested fix.** Fetch the block from a peer that refuses the request.
+
+**Test.** None yet.
