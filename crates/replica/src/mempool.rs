@@ -366,7 +366,9 @@ impl Mempool {
             BatchSource::Peer if sender == Some(header.lane) => BatchSource::Owner,
             source => source,
         };
-        let evicted = self.lanes.evict_abandoned(&header, source);
+        // Otherwise the owner could discard the partly fetched branch of a disputed block every second.
+        let may_evict = !self.fetches.has_block_fetch(header.lane);
+        let evicted = if may_evict { self.lanes.evict_abandoned(&header, source) } else { Vec::new() };
         if !evicted.is_empty() {
             self.forwarder.resubmit_orphaned(outbox, header.lane, &BTreeSet::from_iter(evicted));
         }

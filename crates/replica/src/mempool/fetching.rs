@@ -305,6 +305,10 @@ impl Fetches {
         }
     }
 
+    pub fn has_block_fetch(&self, lane: ValidatorId) -> bool {
+        self.active.contains_key(&(Purpose::Block, lane))
+    }
+
     /// The source of `batch`, as far as the fetches for it show.
     pub fn find_source(&self, lane: ValidatorId, batch: &LaneTip) -> BatchSource {
         let find_fetch = |purpose| {

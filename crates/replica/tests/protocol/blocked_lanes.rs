@@ -350,3 +350,21 @@ fn fetch_continues_below_held_batches_of_a_branch_that_is_not_preferred() {
     assert_forked_branch_is_fetched(2..6, 4);
     assert_forked_branch_is_fetched(1..6, 4);
 }
+
+#[test]
+fn test_bug_831_partly_fetched_cut_is_not_evicted() {
+    let proposed = seal_descendants(LaneTip::EMPTY, 1, 3, 1);
+    let mut holder = Fixture::boot_validator(HOLDER, Options::default());
+    holder.complete_recovery();
+    let body = Body { cut: vec![LaneCut { lane: OWNER, tip: get_tip(&proposed[2]) }], ..Body::default() };
+    holder.deliver_proposal(&build_block(&holder.tip, 2, holder.now.unix_ms, body));
+    let forks = (2..5).map(|payload_byte| seal_descendants(LaneTip::EMPTY, payload_byte, 1, 1).remove(0));
+    for batch in proposed[..2].iter().cloned().chain(forks).chain([proposed[2].clone()]) {
+        holder.deliver_message(OWNER, Message::Batch(batch));
+    }
+    let requests = holder.take_effects(|effect| match effect {
+        Effect::Execute { request, .. } => Some(request.batches.clone()),
+        _ => None,
+    });
+    assert_eq!(requests.first(), Some(&list_hashes(&proposed)));
+}
