@@ -1,6 +1,6 @@
 //! All lanes: their backlog and rate quotas, admission of batches, and the batches behind a cut.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use qledger_types::{
@@ -93,12 +93,18 @@ impl Lanes {
             finalized_count: 0,
             stale_ordinal: 0,
         };
+        let mut last_batches = BTreeMap::new();
         for header in stored {
             if let Some(batch) = lanes.check_batch(header) {
                 lanes.insert_batch(batch, header, 0);
-                lanes.prefer_branch(header.lane, batch);
+                // Any other batch would start a walk, which above a gap covers all batches before it.
+                if lanes.get_lane(header.lane).is_some_and(|lane| lane.is_preferred(&header.get_parent_tip())) {
+                    lanes.prefer_branch(header.lane, batch);
+                }
+                last_batches.insert(header.lane, batch);
             }
         }
+        last_batches.into_iter().for_each(|(lane, batch)| lanes.prefer_branch(lane, batch));
         lanes
     }
 

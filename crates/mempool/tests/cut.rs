@@ -172,3 +172,14 @@ fn test_bug_402_holder_refuses_a_cut_that_no_voter_fetches() {
     });
     assert_eq!(errors, [None, Some(CutError::Invalid)]);
 }
+
+/// One walk per stored batch would take two billion steps.
+#[test]
+fn test_bug_832_start_does_not_walk_the_batches_above_a_gap() {
+    let (registry, lanes) = build_sized_lanes(0, [MAX_LANE_BATCHES as u64, 0, 0, 0], 1);
+    let head = LaneCut { lane: 0, tip: lanes.get_lane(0).unwrap().get_head() };
+    let headers = Vec::from_iter(lanes.list_headers(head, MAX_LANE_BATCHES - 1).into_iter().rev());
+    let (sender, receiver) = std::sync::mpsc::channel();
+    std::thread::spawn(move || sender.send(Lanes::new(&registry, u64::MAX, None, &headers).get_backlog_count()));
+    assert_eq!(receiver.recv_timeout(std::time::Duration::from_secs(30)), Ok(MAX_LANE_BATCHES as u64 - 1));
+}

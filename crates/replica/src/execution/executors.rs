@@ -41,6 +41,8 @@ pub(super) struct Executor {
     /// Discarded with the process, so that a block is executed again after a swap or a patch.
     executions: VecDeque<ExecutedBlock>,
     failure_count: u32,
+    /// The rounds of this height that lacked only Q3, and for which it was ready but had no result.
+    late_round_count: u32,
     restart_at_ms: u64,
     last_failure: Option<String>,
     /// Why its latest checked result of the current height failed the node's check.
@@ -60,6 +62,7 @@ impl Executor {
     fn reset_state(&mut self, state: ExecutorState) {
         self.state = state;
         self.requested = None;
+        self.late_round_count = 0;
         self.violation = None;
         self.executions.clear();
     }
@@ -128,9 +131,21 @@ impl Executors {
         self.list_cross_checks().count()
     }
 
-    /// The cross-checks that have crashed since their last result, or disagree with `value`.
+    /// A round on `block_hash` has lacked only Q3.
+    pub fn record_stalled_round(&mut self, block_hash: &Hash) {
+        for process in self.processes.values_mut() {
+            let is_late = process.state == ExecutorState::Ready && process.find_execution(block_hash).is_none();
+            process.late_round_count = process.late_round_count.saturating_add(is_late.into());
+        }
+    }
+
+    /// The cross-checks that have crashed since their last result, were late twice, or disagree with `value`.
     pub fn count_suspects(&self, value: &Value) -> usize {
-        self.list_cross_checks().filter(|process| process.failure_count > 0 || process.has_other_result(value)).count()
+        self.list_cross_checks()
+            .filter(|process| {
+                process.failure_count > 0 || process.late_round_count > 1 || process.has_other_result(value)
+            })
+            .count()
     }
 
     pub fn record_outdated(&mut self, id: ExecutorId) {
@@ -245,6 +260,7 @@ impl Executors {
             compared_block: None,
             executions: VecDeque::new(),
             failure_count: previous.as_ref().map_or(0, |process| process.failure_count),
+            late_round_count: 0,
             restart_at_ms: 0,
             contradiction_count: previous.as_ref().map_or(0, |process| process.contradiction_count),
             contradicted_at_ms: None,

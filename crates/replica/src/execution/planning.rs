@@ -51,6 +51,7 @@ impl Execution {
             && evaluation.has_diversity
             && !is_at_least_one_third(own.independent_stake, evaluation.total_stake)
         {
+            self.executors.record_stalled_round(&value.block_hash);
             // No certificate can contradict a faulty cross-check while the chain waits for a correct one.
             let required_count = self.executors.count_suspects(value).saturating_add(1);
             self.plan.demanded_count = self.plan.demanded_count.max(required_count);

@@ -130,3 +130,15 @@ fn standing_swap_ends_when_its_new_primary_is_contradicted() {
         assert_eq!(execution.get_vote_declaration(context).is_none(), expected_can_vote);
     }
 }
+
+#[test]
+fn test_bug_802_late_cross_check_gets_a_second_one() {
+    let mut context = build_context(&[(0, 70), (1, 20), (2, 10)], 0);
+    context.settings.warm_cross_checks = false;
+    let mut fixture = Fixture { context, execution: Execution::default(), ids: BTreeMap::new() };
+    assert_eq!(fixture.advance_time(0), [0]);
+    for expected in [&[2][..], &[], &[1]] {
+        fixture.fail_round_on_q3();
+        assert_eq!(fixture.advance_time(0), expected);
+    }
+}
