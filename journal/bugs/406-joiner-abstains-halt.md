@@ -8,6 +8,6 @@ A model tester found it on 04284e4. A validator that was added as the guide says
 
 Completing the record at any height where the key is no validator's was rejected: a validator that lost its disk passes such heights when it syncs from genesis.
 
-**Test.** `test_bug_406_*` in `testing/regressions`.
+**Test.** `test_bug_406_*` in `testing/regressions`. The network test failed with the programs of 04284e4.
 
 **Cost.** A validator relays at most one query per second, which costs every validator a signature.

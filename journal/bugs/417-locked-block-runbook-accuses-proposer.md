@@ -6,6 +6,6 @@ A model tester found it on 04284e4. After the runbook's procedure, a returning v
 
 **Fix.** `node abandon-block` removes only the lock and the disputed block, and keeps the used rounds closed. No file operation can do that, because one record holds both.
 
-**Test.** `test_bug_417_*` in `testing/regressions`, which now follows the new procedure.
+**Test.** `test_bug_417_*` in `testing/regressions`, which now follows the new procedure. The original case failed again with the programs of 04284e4.
 
 **Cost.** Step 4 of the procedure is a new command.

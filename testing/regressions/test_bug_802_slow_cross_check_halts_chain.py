@@ -4,7 +4,7 @@ import pytest
 
 from cluster import Cluster
 from cluster_operations import wrap_tree_executor
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 TRIGGER_REFERENCE = "5e" * 16
 WRAPPER_SOURCE = f"""
@@ -24,7 +24,6 @@ while len(header := sys.stdin.buffer.read(9)) == 9:
 
 
 @pytest.mark.extended("takes over two minutes")
-@mark_known_bug(802)
 def test_bug_802_slow_cross_check_does_not_halt_finality():
     with Cluster(interval_ms=1000) as cluster:
         cluster.configure_nodes({"replica.warm_cross_checks": False})
