@@ -6,6 +6,7 @@ Found on 04284e4 by a model tester. Through a node that was backfilling, `transf
 node's `history_incomplete`.
 
 **Fix.** The verifying clients never send the waiver. Only `RawClient::submit_batch`, for generated load, does.
+[Rule version 3](../rule-version-3.md) excludes the second debit without relying on the entry node.
 
 **Options,** compared by reasoning only. A waiver for references that the client has just drawn would be safe. It needs a flag on every
 transaction of a shared request, and would help no order with a caller's reference.

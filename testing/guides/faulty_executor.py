@@ -8,7 +8,7 @@ import sys
 FRAME_HEADER = struct.Struct("<BQ")
 AMOUNT = struct.Struct("<Q")
 COUNT = struct.Struct("<I")
-EXECUTE_TYPES = (4, 8)
+EXECUTE_TYPES = (4, 8, 9)
 BODY_COUNT_OFFSET = 17
 AMOUNT_OFFSET = 8
 BODY_BYTES = 112

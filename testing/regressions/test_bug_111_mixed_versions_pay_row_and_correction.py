@@ -12,7 +12,7 @@ from regression import check_regression
 def test_bug_111_earlier_release_does_not_pay_a_corrected_row():
     with Cluster("--rule-version=1") as cluster:
         cluster.start_network()
-        cluster.record_change("upgrade")
+        cluster.record_change("upgrade --rule-version=2")
         cluster.wait_for_blocks(0, 3)
         sender, balance = open_account(cluster, 1000), cluster.get_balance(7)
         options = f"--batch-id=payroll-01 --key={sender.key_path.name}"

@@ -31,7 +31,7 @@ def test_bug_112_mixed_releases_settle_one_generation():
         cluster.configure_nodes({"storage.retain_heights": 32}, 3)
         cluster.start_network()
         # d329190 reads only a genesis of rule version 1. The period of K26 ends 1,024 blocks after the upgrade.
-        cluster.record_change("upgrade --max-lifetime-ms=8000")
+        cluster.record_change("upgrade --rule-version=2 --max-lifetime-ms=8000")
         cluster.wait_for_blocks(0, 870)
         sender, balance = open_account(cluster, 1), cluster.get_balance(7)
         options = f"--batch-id=payroll-01 --total=1250 --key={sender.key_path.name} --timeout=15"

@@ -17,7 +17,7 @@ while len(header := sys.stdin.buffer.read(9)) == 9:
     executor.stdin.flush()
     reply = executor.stdout.read(9)
     reply += executor.stdout.read(struct.unpack("<BQ", reply)[1])
-    if frame_type in (4, 8):
+    if frame_type in (4, 8, 9):
         time.sleep(max(0, start_time + struct.unpack_from("<I", payload, 17)[0] * 25e-6 - time.monotonic()))
     sys.stdout.buffer.write(reply)
     sys.stdout.buffer.flush()

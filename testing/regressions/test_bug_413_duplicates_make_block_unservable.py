@@ -15,7 +15,8 @@ TRANSACTIONS_PER_BATCH, BATCH_COUNT, RECEIPT_COUNT = 4095, 60, 163_800
 @pytest.mark.extended("takes over two minutes")
 @mark_known_bug(413)
 def test_bug_413_block_with_duplicates_is_served():
-    with Cluster() as cluster:
+    # The mock signs bodies of version 1 with references, which rule version 3 skips.
+    with Cluster("--rule-version=2") as cluster:
         # The small cache stands for later traffic.
         cluster.configure_nodes({"storage.block_cache_bytes": 1_000_000})
         cluster.start_network()

@@ -39,6 +39,12 @@ def run_pruned_node(devnet: Devnet) -> Iterator[None]:
         yield
 
 
+def append_to_lane(devnet: Devnet, transactions: bytes) -> None:
+    """Put `transactions` into the pruned node's lane, without any check."""
+    (path := devnet.directory / os.urandom(8).hex()).write_bytes(transactions)
+    path.rename(devnet.directory / INTAKE_DIRECTORY / path.name)
+
+
 def force_admission(devnet: Devnet, content: bytes) -> None:
     """Submit a QLTX list to the pruned node. If it refuses a reference, put the list into its lane anyway."""
 
@@ -49,8 +55,7 @@ def force_admission(devnet: Devnet, content: bytes) -> None:
         return any(results[offset : offset + 2] in REFERENCE_REFUSALS for offset in range(0, len(results), 16))
 
     if is_refused():
-        (path := devnet.directory / os.urandom(8).hex()).write_bytes(content[LIST_HEADER_BYTES:])
-        path.rename(devnet.directory / INTAKE_DIRECTORY / path.name)
+        append_to_lane(devnet, content[LIST_HEADER_BYTES:])
         wait_until(lambda: not is_refused())
 
 

@@ -49,7 +49,7 @@ class Scenario:
         return Path(tempfile.mkdtemp(dir=self.output_directory))
 
     def sign_version_1(self, action: Action, order: Order, lifetime: int = DEFAULT_LIFETIME) -> Transaction:
-        (kind, value, target, _), expiry_height = encode_action(action), self.client.compute_expiry_height(lifetime)
+        (kind, value, target), expiry_height = encode_action(action), self.client.compute_expiry_height(lifetime)
         # Without a reference, only a distant deadline makes equal actions distinct.
         deadline_ms = 0 if any(order.reference) else random.randrange(1 << 44, 1 << 45)
         body = BODY.pack(

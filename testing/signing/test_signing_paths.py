@@ -16,10 +16,11 @@ from itertools import product, takewhile
 from pathlib import Path
 
 import httpx
+import pytest
 
 from devnet_keys import GenesisAccountKey
 from devnet_process import find_program, run_command, run_devnet, wait_until
-from faulty_nodes import PRUNED_INDEX, SUBMISSION_PATH, run_pruned_node
+from faulty_nodes import PRUNED_INDEX, SUBMISSION_PATH, append_to_lane, run_pruned_node
 from qledger import Client, JoinMember, Payment, RotateKey, SecretKey, Transfer
 from qledger.commitments import compute_hash
 from row_races import list_race_cases, retry_rejected
@@ -177,6 +178,18 @@ def retry_order_in_flight(scenario: Scenario, name: str) -> Case:
     assert scenario.count_debits(order) == 1, order
 
 
+def retry_order_withheld_until_version_3(scenario: Scenario, name: str) -> Case:
+    """The retry need not wait, because no later block executes the withheld body (V28)."""
+    order = scenario.create_order(f"{name} withheld until rule version 3")
+    withheld = scenario.sign_version_1(Transfer(RECIPIENT, AMOUNT), order, 1024)
+    yield
+    record = scenario.run_attempt(ALL_PATHS[name], order, has_creation_time=True)
+    assert record.status != "OutcomeUnknown", record
+    append_to_lane(scenario.devnet, withheld.data)
+    yield
+    assert scenario.count_debits(order) == (name not in CANCELLING_PATHS), record
+
+
 def pay_new_order_after_upgrade(scenario: Scenario, name: str) -> Case:
     order = scenario.create_order(f"{name}, new after the upgrade")
     yield
@@ -209,8 +222,8 @@ def advance_cases(cases: list[Case], thread_count: int) -> list[str]:
 
 
 @contextmanager
-def run_scenario(directory: Path, rule_option: str) -> Iterator[Scenario]:
-    options = "--block-interval-ms=100", "--set=storage.checkpoint_interval=2", rule_option
+def run_scenario(directory: Path, *rule_options: str) -> Iterator[Scenario]:
+    options = "--block-interval-ms=100", "--set=storage.checkpoint_interval=2", *rule_options
     with (
         run_devnet(directory / "devnet", *options) as devnet,
         run_pruned_node(devnet),
@@ -226,8 +239,9 @@ def wait_until_results_are_dropped(scenario: Scenario) -> None:
         wait_until(lambda: pruned.get(f"/v1/accounts/0/payments/{'1' * 32}").json().get("known_from", 0) > height, 180)
 
 
-def test_no_path_debits_an_order_twice(tmp_path: Path) -> None:
-    with run_scenario(tmp_path, WINDOW_OPTION) as scenario:
+@pytest.mark.parametrize("rule_version", [2, 3])
+def test_no_path_debits_an_order_twice(tmp_path: Path, rule_version: int) -> None:
+    with run_scenario(tmp_path, WINDOW_OPTION, f"--rule-version={rule_version}") as scenario:
         signing_cases = [show_superseded_rejection(scenario, name) for name in ("transfer", "send_payment")]
         signing_cases.append(repeat_at_one_node(scenario, post_over_http, "honest", 1))
         # The positive control, outside the fault model: if every listed node lies, the second debit settles.
@@ -245,10 +259,12 @@ def test_no_path_debits_an_order_twice(tmp_path: Path) -> None:
     assert not failures, "\n".join(failures)
 
 
-def test_no_path_debits_an_order_twice_across_the_upgrade(tmp_path: Path) -> None:
+@pytest.mark.parametrize("rule_version", [2, 3])
+def test_no_path_debits_an_order_twice_across_the_upgrade(tmp_path: Path, rule_version: int) -> None:
     with run_scenario(tmp_path, "--rule-version=1") as scenario:
         names = "transfer", "send_payment", "sign_transaction", *CANCELLING_PATHS
-        cases = [retry_order_in_flight(scenario, name) for name in (*names, "pay", "group send", "send_group")]
+        retry_order = retry_order_in_flight if rule_version == 2 else retry_order_withheld_until_version_3
+        cases = [retry_order(scenario, name) for name in (*names, "pay", "group send", "send_group")]
         cases += [retry_after_upgrade(scenario, name) for name in names]
         cases += [pay_new_order_after_upgrade(scenario, name) for name in ("transfer", "send_payment", "pay")]
         cases += [retry_after_window(scenario, name) for name in ALL_PATHS]
@@ -257,6 +273,7 @@ def test_no_path_debits_an_order_twice_across_the_upgrade(tmp_path: Path) -> Non
         failures = advance_cases(cases, 16)
 
         upgrade = [str(find_program("qledger")), "upgrade", f"--devnet={scenario.devnet.directory}", WINDOW_OPTION]
+        upgrade.append(f"--rule-version={rule_version}")
         # It is refused until every executor has imported the state.
         wait_until(lambda: subprocess.run(upgrade).returncode == 0)
         height = scenario.client.get_latest_header().height

@@ -15,7 +15,7 @@ def test_no_body_of_version_1_pays_or_misstates_a_retried_order(tmp_path: Path) 
     with run_scenario(tmp_path, "--rule-version=1") as scenario:
         cases = list_version_1_cases(scenario)
         failures = advance_cases(cases, 16)
-        upgrade = [str(find_program("qledger")), "upgrade", f"--devnet={scenario.devnet.directory}"]
+        upgrade = [str(find_program("qledger")), "upgrade", "--rule-version=2", f"--devnet={scenario.devnet.directory}"]
         wait_until(lambda: subprocess.run(upgrade).returncode == 0)
         height = scenario.client.get_latest_header().height
         wait_until(lambda: scenario.client.get_latest_header().height > height + 2)

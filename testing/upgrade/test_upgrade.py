@@ -1,4 +1,4 @@
-"""A network that release 63c837c ran moves to this build, and activates rule version 2.
+"""A network that release 63c837c ran moves to this build, and activates rule versions 2 and 3.
 
 The archive holds a stopped devnet of that release, after two swaps and one transfer, and that transfer's receipt.
 """
@@ -12,6 +12,7 @@ import tarfile
 from pathlib import Path
 
 import httpx
+import pytest
 from nacl.signing import SigningKey
 
 from devnet_process import find_program, run_devnet, wait_until
@@ -19,10 +20,10 @@ from devnet_process import find_program, run_devnet, wait_until
 ARCHIVE_PATH = Path(__file__).with_name("release-63c837c.tar.xz")
 PORT_BLOCK_SIZE = 64
 
-VERSION_1_EXECUTOR = """#!{python}
+OLDER_EXECUTOR = """#!{python}
 import os, struct, subprocess
 hello = os.read(0, 49)
-if hello[9] != 1:
+if hello[9] > {version}:
     os.write(1, struct.pack("<BQ", 255, 15) + b"unknown version")
     raise SystemExit(1)
 with subprocess.Popen(["{program}", "executor", "run", "paged"], stdin=subprocess.PIPE) as executor:
@@ -81,7 +82,7 @@ def test_released_network_activates_version_2(tmp_path: Path) -> None:
         assert "runs rule version 1" in require_success(tmp_path, "membership list")
 
         # It is refused until every executor has imported the state.
-        wait_until(lambda: run_qledger(tmp_path, "upgrade").returncode == 0)
+        wait_until(lambda: run_qledger(tmp_path, "upgrade --rule-version 2").returncode == 0)
         assert "runs rule version 2" in require_success(tmp_path, "membership list")
         require_success(tmp_path, open_command)
         require_success(tmp_path, "upgrade --consensus")
@@ -96,22 +97,30 @@ def test_released_network_activates_version_2(tmp_path: Path) -> None:
         bodies = [httpx.get(f"{url}/v1/blocks/{block_height}").json()["body"] for block_height in (1, answer["height"])]
         assert [body.get("transaction_count") for body in bodies] == [None, 1]
         assert "balance 1000000505" in require_success(tmp_path, "balance 2")
+
+        wait_until(lambda: run_qledger(tmp_path, "upgrade").returncode == 0)
+        assert "runs rule version 3" in require_success(tmp_path, "membership list")
+        request = sign_version_1_transfer(chain_id, key, 100, height + 601)
+        assert (
+            httpx.post(f"{url}/v1/transactions?wait_ms=30000", json=request, timeout=40).json()["status"] == "settled"
+        )
         assert "The proof is valid" in require_success(tmp_path, "verify receipt.json")
         for executor in ["flat", "sharded", "paged", "tree"]:
             report = require_success(
                 tmp_path, f"audit devnet/nodes/0/data --genesis devnet/genesis.json --executor {executor}"
             )
-            assert "3 settled, 0 rejected" in report
+            assert "4 settled, 0 rejected" in report
 
 
-def test_activation_waits_for_an_older_executor(tmp_path: Path) -> None:
+@pytest.mark.parametrize("version", [1, 2])
+def test_activation_waits_for_an_older_executor(tmp_path: Path, version: int) -> None:
     program = tmp_path / "bin/old-paged"
     program.parent.mkdir()
-    program.write_text(VERSION_1_EXECUTOR.format(python=sys.executable, program=find_program("qledger")))
+    program.write_text(OLDER_EXECUTOR.format(python=sys.executable, program=find_program("qledger"), version=version))
     program.chmod(0o755)
     with run_devnet(tmp_path / "devnet", "--block-interval-ms=200", f"--executor=paged={program}"):
         wait_until(lambda: '"validator-2"]' in run_qledger(tmp_path, "upgrade").stderr)
-        assert "runs rule version 1" in require_success(tmp_path, "membership list")
+        assert f"runs rule version {version}" in require_success(tmp_path, "membership list")
         require_success(tmp_path, f"swap --validators 2 --program {find_program('qledger-executor-paged')}")
         wait_until(lambda: run_qledger(tmp_path, "upgrade").returncode == 0)
         assert "settled" in require_success(tmp_path, "transfer --from 1 --to 2 --amount 3")

@@ -56,7 +56,7 @@ class Network:
 
 @pytest.fixture(scope="module")
 def network(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Network]:
-    with run_devnet(tmp_path_factory.mktemp("view") / "net", "--block-interval-ms=200") as devnet:
+    with run_devnet(tmp_path_factory.mktemp("view") / "net", "--block-interval-ms=200", "--rule-version=2") as devnet:
         network = Network(devnet)
         network.run_command(f"membership propose member bank --account {MEMBER}")
         network.run_command(f"membership propose issuer {ISSUER}")

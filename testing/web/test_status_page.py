@@ -261,7 +261,7 @@ def test_amounts_stay_on_one_line_at_390_pixels(page: Page, devnet: Devnet) -> N
 def test_payment_lookup_rule_version_and_supply(page: Page, devnet: Devnet) -> None:
     reference = "123e4567-e89b-42d3-a456-426614174000"
     page.goto(devnet.urls[0])
-    expect(page.locator("#rules")).to_have_text("Rule version 2 · supply 1,000,000,000,000")
+    expect(page.locator("#rules")).to_have_text("Rule version 3 · supply 1,000,000,000,000")
     submit_lookup(page, f"40 {reference}")
     expect(page.locator("#lookup-result .badge")).to_have_text("unknown")
     run_command(devnet, "transfer", "--from=40", "--to=41", "--amount=1234", f"--reference={reference}")

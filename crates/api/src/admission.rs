@@ -187,10 +187,13 @@ impl Lifetimes {
         if self.rule_version == 2 && body.is_unique() && is_executable { first_height.saturating_sub(1) } else { 0 }
     }
 
-    /// Refuses an unexpired body that a block would skip (E7, V12), or that would expire behind the backlog.
+    /// Refuses an unexpired body that a block would skip (E7, V12, V28, V29), or that would expire behind the backlog.
     pub fn check_body(&self, body: &TransactionBody) -> Result<(), Refusal> {
         // It would consume no payment id, so it could settle beside a unique body of the same order.
         if self.rule_version > 1 && !body.is_unique() && body.reference != Reference::ZERO {
+            return Err(Refusal::RuleVersion);
+        }
+        if self.rule_version < 3 && body.is_masked_freeze() {
             return Err(Refusal::RuleVersion);
         }
         let (first_height, expiry) = body.list_heights().into_inner();

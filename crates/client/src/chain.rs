@@ -138,7 +138,16 @@ impl VerifiedChain {
 
     /// The height of the last block under rule version 1, if the chain was upgraded.
     pub fn find_upgrade_height(&self) -> Option<Height> {
-        let epoch_count = self.list_epoch_ends().take_while(|(_, membership)| membership.rules.is_none()).count();
+        self.find_last_height_before(2)
+    }
+
+    /// The height of the last block under a version below `rule_version`, if an upgrade has ended those versions.
+    pub fn find_last_height_before(&self, rule_version: u16) -> Option<Height> {
+        if self.get_latest_membership().get_rule_version() < rule_version {
+            return None;
+        }
+        let epoch_count =
+            self.list_epoch_ends().take_while(|(_, ended)| ended.get_rule_version() < rule_version).count();
         Some(self.transitions[..epoch_count].last()?.0.header.height)
     }
 

@@ -84,6 +84,9 @@ impl Client {
         action: Action,
     ) -> Result<TransactionBody, ClientError> {
         check_new_key(&action)?;
+        if matches!(action, Action::MaskedFreeze { .. }) {
+            Box::pin(self.require_freeze_mask()).await?;
+        }
         let (height, mut reference) = (self.refresh_window().await?.height, Reference(rand::random()));
         if matches!(action, Action::Post { .. } | Action::Void { .. }) {
             reference.0[..HOLD_ORDER_PREFIX.len()].copy_from_slice(HOLD_ORDER_PREFIX);

@@ -123,10 +123,23 @@ impl Client {
         purpose: Purpose,
     ) -> Result<ReferenceSearch, ClientError> {
         self.resolve_bounds(payments).await?;
-        let (window, mut checked) = (self.get_window()?, ReferenceSearch::default());
+        let mut checked = ReferenceSearch::default();
+        let masked_freezes =
+            Vec::from_iter(payments.iter().filter(|payment| matches!(payment.action, Action::MaskedFreeze { .. })));
+        if !masked_freezes.is_empty()
+            && let Err(error) = Box::pin(self.require_freeze_mask()).await
+        {
+            if error.is_fatal() {
+                return Err(error);
+            }
+            checked.record_error(masked_freezes, &error);
+        }
+        let window = self.get_window()?;
         let is_sufficient = |bound| window.covers_height(bound) && bound >= min_unused_through;
-        let (covered, mut uncovered): (Vec<_>, Vec<_>) =
-            payments.iter_mut().partition(|payment| payment.unused_through.is_some_and(is_sufficient));
+        let (covered, mut uncovered): (Vec<_>, Vec<_>) = payments
+            .iter_mut()
+            .filter(|payment| !checked.errors.contains_key(&payment.id))
+            .partition(|payment| payment.unused_through.is_some_and(is_sufficient));
         if always_looks_up {
             for chunk in covered.chunks(MAX_PAYMENT_LOOKUPS) {
                 // The window prevents a second payment, so the nodes need no history.
@@ -161,6 +174,17 @@ impl Client {
         Ok(checked)
     }
 
+    /// Fails below rule version 3 (W10). The cached head may precede the upgrade.
+    pub(crate) async fn require_freeze_mask(&self) -> Result<(), ClientError> {
+        let is_upgraded = || self.state.chain.lock().get_latest_membership().get_rule_version() >= 3;
+        if !is_upgraded() {
+            self.get_latest_header().await?;
+        }
+        let message = "a freeze of one direction needs rule version 3: under rule version 2 a freeze sets both, and so \
+                       could undo a concurrent one. Set both directions, or have the operators run `qledger upgrade`";
+        if is_upgraded() { Ok(()) } else { Err(ClientError::Config(message.into())) }
+    }
+
     /// [`Self::search_history`], with an error for each payment that a body of version 1 may still pay (K26).
     async fn search_before_signing(
         &self,
@@ -170,7 +194,12 @@ impl Client {
         purpose: Purpose,
     ) -> Result<ReferenceSearch, ClientError> {
         let mut search = self.search_history(payments, height, find_alias, purpose).await?;
-        let upgrade_height = self.state.chain.lock().find_upgrade_height();
+        let [upgrade_height, last_unprotected_height] =
+            [2, 3].map(|version| self.state.chain.lock().find_last_height_before(version));
+        // No block after `height` then executes such a body (V28).
+        if last_unprotected_height.is_some_and(|last_height| last_height <= height) {
+            return Ok(search);
+        }
         if let Some(upgrade_height) = upgrade_height.filter(|upgrade_height| height < upgrade_height + MAX_LIFETIME) {
             let error = ClientError::UnverifiedReference(format!(
                 "the order may precede the upgrade, and a transaction that was signed under rule version 1 can settle \

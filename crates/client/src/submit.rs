@@ -155,15 +155,15 @@ impl Client {
     }
 
     /// Looks up the bodies that consensus would not match with an earlier result, and withholds each unit that has
-    /// one: those of version 1, and those whose `unused_through` precedes the upgrade (K26).
+    /// one: those of version 1, and those whose `unused_through` precedes the latest upgrade (K26).
     async fn check_unprotected_bodies(&self, trackers: &[Tracker]) -> Result<(), ClientError> {
         if !self.has_current_survey() {
             Box::pin(self.prepare_submission()).await?;
         }
-        let Ok(PaymentWindow { height, upgrade_height, .. }) = self.get_window() else { return Ok(()) };
+        let Ok(PaymentWindow { height, last_unprotected_height, .. }) = self.get_window() else { return Ok(()) };
         let select_payment = |body: &TransactionBody| {
             let (first_height, expiry_height) = body.list_heights().into_inner();
-            let is_protected = expiry_height <= height || (body.is_unique() && first_height > upgrade_height);
+            let is_protected = expiry_height <= height || (body.is_unique() && first_height > last_unprotected_height);
             if is_protected { None } else { Payment::from_any_body(body) }
         };
         let (selected, payments): (Vec<_>, Vec<_>) =

@@ -34,11 +34,15 @@ pub fn compute_default_lifetime(max_lifetime: u16) -> u16 {
 #[derive(Debug, Clone, Copy)]
 pub struct PaymentWindow {
     pub height: Height,
+    pub rule_version: u16,
     pub max_lifetime: u16,
     /// No later block executes a body with a lower `unused_through` (V12).
     pub payments_after: Height,
     /// The last height under rule version 1, or 0.
     pub upgrade_height: Height,
+    /// The last height under an earlier rule version, or 0. Up to it, a body of version 1 may have settled a reference
+    /// without consuming its payment id.
+    pub last_unprotected_height: Height,
 }
 
 impl PaymentWindow {
@@ -53,7 +57,7 @@ impl PaymentWindow {
 
     /// Consensus remembers every result after this height.
     pub(crate) fn get_lowest_bound(&self) -> Height {
-        self.payments_after.max(self.upgrade_height)
+        self.payments_after.max(self.last_unprotected_height)
     }
 
     pub fn covers_height(&self, unused_through: Height) -> bool {
@@ -82,7 +86,16 @@ impl Client {
             .filter_map(|(end_height, membership)| Some((end_height, membership.get_max_lifetime()?)))
             .chain((!has_new_epoch).then_some((height, max_lifetime)))
             .fold(0, |highest, (end_height, lifetime)| end_height.saturating_sub(lifetime.into()).max(highest));
-        Ok(PaymentWindow { height, max_lifetime, payments_after, upgrade_height })
+        let last_unprotected_height = chain.find_last_height_before(3).unwrap_or(upgrade_height);
+        let rule_version = chain.get_latest_membership().get_rule_version();
+        Ok(PaymentWindow {
+            height,
+            rule_version,
+            max_lifetime,
+            payments_after,
+            upgrade_height,
+            last_unprotected_height,
+        })
     }
 
     pub(crate) async fn refresh_window(&self) -> Result<PaymentWindow, ClientError> {

@@ -1,4 +1,4 @@
-//! The requests (X4 to X9) as blocking calls.
+//! The requests (X4 to X10) as blocking calls.
 
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
@@ -23,6 +23,7 @@ const COMMIT: u8 = 5;
 const DISCARD: u8 = 6;
 const APPLY_VERSION_2: u8 = 7;
 const EXECUTE_VERSION_2: u8 = 8;
+const EXECUTE_VERSION_3: u8 = 9;
 const MAX_NAME_BYTES: usize = 32;
 const RESULT_BYTES: usize = 96;
 const SUMMARY_BYTES: usize = 32;
@@ -79,10 +80,13 @@ impl ExecutorProcess {
                 Arc::clone(is_cancelled),
             )
         };
-        match start_version(RULE_VERSION) {
-            Err(ExecutorError::Reported(_) | ExecutorError::Protocol(_)) => start_version(1),
-            outcome => outcome,
+        for version in (2..=RULE_VERSION).rev() {
+            match start_version(version) {
+                Err(ExecutorError::Reported(_) | ExecutorError::Protocol(_)) => {}
+                outcome => return outcome,
+            }
         }
+        start_version(1)
     }
 
     /// Setting `is_cancelled` makes a blocked call fail.
@@ -159,13 +163,13 @@ impl ExecutorProcess {
     }
 
     fn send_apply(&mut self, rule_version: u16, parts: &[&[u8]]) -> Result<Hash> {
-        let frame_type = self.select_frame_type(rule_version, [APPLY, APPLY_VERSION_2])?;
+        let frame_type = self.select_frame_type(rule_version, [APPLY, APPLY_VERSION_2, APPLY_VERSION_2])?;
         let record_count = parts.iter().map(|part| part.len()).sum::<usize>() / size_of::<AccountChange>();
         self.pipe.send_request(frame_type, parts, compute_timeout(record_count))?;
         self.read_exact_reply(frame_type).map(Hash)
     }
 
-    /// Executes the concatenation of `batches`, under rule version 2 if there are `settings`. Outputs are present if
+    /// Executes the concatenation of `batches`, under rule version 1 if there are no `settings`. Outputs are present if
     /// requested, and match the result.
     pub fn execute_block(
         &mut self,
@@ -175,8 +179,8 @@ impl ExecutorProcess {
         batches: &[&[Transaction]],
         with_outputs: bool,
     ) -> Result<(ExecutionResult, Option<Outputs>)> {
-        let frame_type =
-            self.select_frame_type(if settings.is_some() { 2 } else { 1 }, [EXECUTE, EXECUTE_VERSION_2])?;
+        let rule_version = settings.map_or(1, |settings| settings.rule_version);
+        let frame_type = self.select_frame_type(rule_version, [EXECUTE, EXECUTE_VERSION_2, EXECUTE_VERSION_3])?;
         let body_count: usize = batches.iter().map(|batch| batch.len()).sum();
         self.pending_count = body_count;
         let mut buffer = encode(&(height, time_ms, with_outputs, body_count as u32));
@@ -207,7 +211,7 @@ impl ExecutorProcess {
     }
 
     fn read_outputs(&mut self, frame_type: u8, body_count: usize) -> Result<(ExecutionResult, Outputs)> {
-        let has_extension = frame_type == EXECUTE_VERSION_2;
+        let has_extension = frame_type != EXECUTE;
         // A transaction changes at most two accounts, and yields a second receipt only by releasing a hold.
         let (header_bytes, max_receipts, max_changes, max_hold_changes) = if has_extension {
             let max_records = 2 * body_count + MAX_BLOCK_EXPIRIES;

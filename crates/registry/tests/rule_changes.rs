@@ -58,8 +58,8 @@ fn invalid_changes_name_their_cause() {
     let replace_key = |new_key| ChangeAction::ReplaceOperatorKey { old_key, new_key };
     assert!(apply_actions(&[build_registration(1, "bank", 3)]).unwrap_err().contains("need rule version 2"));
     for (action, expected) in [
-        (ChangeAction::SetRules(RuleSettings { version: 1, ..settings }), "at least the current 2"),
-        (ChangeAction::SetRules(RuleSettings { version: 3, ..settings }), "rule version is 3"),
+        (ChangeAction::SetRules(RuleSettings { version: 2, ..settings }), "at least the current 3"),
+        (ChangeAction::SetRules(RuleSettings { version: 4, ..settings }), "rule version is 4"),
         (ChangeAction::SetRules(RuleSettings { max_lifetime_ms: 1000, ..settings }), "max_lifetime_ms"),
         (ChangeAction::SetRules(RuleSettings { window_limit: 1 << 20, ..settings }), "window_limit"),
         (ChangeAction::SetRules(RuleSettings { hold_quota: 1 << 24, ..settings }), "hold_quota"),

@@ -127,7 +127,7 @@ pub enum Refusal {
     #[error("the sender or its member has used up the budget for account openings; send the same bytes again later")]
     OpeningBudget = 8,
     #[error(
-        "the chain's rule version excludes this body: version 1 has no unique body, and the later ones need a unique body for a nonzero reference"
+        "the chain's rule version excludes this body: version 1 has no unique body, the later ones need a unique body for a nonzero reference, and a freeze of one direction needs version 3"
     )]
     RuleVersion = 9,
     #[error("another transaction of its bulk or group has a reference with an earlier result")]

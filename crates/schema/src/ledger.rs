@@ -197,7 +197,7 @@ pub struct StatementEntry {
     pub amount: Amount,
     /// The account's balance after this transaction.
     pub balance: Amount,
-    /// The kind, or `unfreeze`, `freeze_debits_only`, `freeze_credits_only`, or `release_on_` and the cause.
+    /// The kind, or a more exact name such as `unfreeze`, `freeze_debits` or `release_on_expiry` (W4).
     #[schema(value_type = String)]
     pub operation: Cow<'static, str>,
 }

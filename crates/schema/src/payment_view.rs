@@ -4,7 +4,7 @@ use qledger_types::{AccountId, Height, Reference, TransactionId, TransactionKind
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Amount, Frozen, ReceiptView, ReleaseCause};
+use crate::{Amount, ReceiptView, ReleaseCause};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -49,7 +49,7 @@ pub struct PaymentView {
     pub state: PaymentState,
     /// One line for people. Do not parse it.
     pub summary: String,
-    /// The kind, or `unfreeze`, `freeze_debits_only`, `freeze_credits_only`, or `release_on_` and the cause.
+    /// The kind, or a more exact name such as `unfreeze`, `freeze_debits` or `release_on_expiry` (W4).
     pub operation: String,
     /// Why it was rejected.
     pub reason: Option<String>,
@@ -219,11 +219,16 @@ impl PaymentView {
             (_, Kind::OpenMemberAccount) => format!("Member {member} opened {account}."),
             (_, Kind::JoinMember) => format!("Member {member} was joined by {account}."),
             (_, Kind::RotateKey | Kind::ReplaceKey) => format!("The key of {account} was changed."),
-            (_, Kind::Freeze) => match result.frozen.unwrap_or_default() {
-                Frozen { debits: false, credits: false } => format!("Debits and credits of {account} unfrozen."),
-                Frozen { debits: true, credits: false } => format!("Debits of {account} frozen, credits allowed."),
-                Frozen { debits: false, credits: true } => format!("Credits of {account} frozen, debits allowed."),
-                Frozen { debits: true, credits: true } => format!("Debits and credits of {account} frozen."),
+            (_, Kind::Freeze) => match result.frozen.map_or((None, None), |flags| (flags.debits, flags.credits)) {
+                (Some(false), Some(false)) => format!("Debits and credits of {account} unfrozen."),
+                (Some(true), Some(false)) => format!("Debits of {account} frozen, credits allowed."),
+                (Some(false), Some(true)) => format!("Credits of {account} frozen, debits allowed."),
+                (Some(true), Some(true)) => format!("Debits and credits of {account} frozen."),
+                (Some(true), None) => format!("Debits of {account} frozen, credits unchanged."),
+                (Some(false), None) => format!("Debits of {account} unfrozen, credits unchanged."),
+                (None, Some(true)) => format!("Credits of {account} frozen, debits unchanged."),
+                (None, Some(false)) => format!("Credits of {account} unfrozen, debits unchanged."),
+                (None, None) => format!("Debits and credits of {account} unchanged."),
             },
             _ => format!("{payment}."),
         }

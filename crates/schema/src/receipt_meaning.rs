@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use qledger_types::{Action, PaymentId, Reference, STATUS_DUPLICATE, TransactionKind as Kind, get_rejection_reason};
 
-use crate::{Frozen, ReceiptView, ReleaseCause};
+use crate::{ReceiptView, ReleaseCause};
 
 /// Starts the random reference of a post or void whose order is named by its hold (W9).
 pub const HOLD_ORDER_PREFIX: &[u8] = b"qlhold";
@@ -47,10 +47,14 @@ impl ReceiptView {
     }
 
     pub fn get_operation(&self) -> &'static str {
-        match (self.frozen, self.cause) {
-            (Some(Frozen { debits: false, credits: false }), _) => "unfreeze",
-            (Some(Frozen { debits: true, credits: false }), _) => "freeze_debits_only",
-            (Some(Frozen { debits: false, credits: true }), _) => "freeze_credits_only",
+        match (self.frozen.map(|flags| (flags.debits, flags.credits)), self.cause) {
+            (Some((Some(false), Some(false))), _) => "unfreeze",
+            (Some((Some(true), Some(false))), _) => "freeze_debits_only",
+            (Some((Some(false), Some(true))), _) => "freeze_credits_only",
+            (Some((Some(true), None)), _) => "freeze_debits",
+            (Some((Some(false), None)), _) => "unfreeze_debits",
+            (Some((None, Some(true))), _) => "freeze_credits",
+            (Some((None, Some(false))), _) => "unfreeze_credits",
             (_, Some(ReleaseCause::Post)) => "release_on_post",
             (_, Some(ReleaseCause::Void)) => "release_on_void",
             (_, Some(ReleaseCause::Expiry)) => "release_on_expiry",
@@ -66,7 +70,7 @@ impl ReceiptView {
             Kind::Fund => Action::Fund { to: self.to?, amount },
             Kind::Defund => Action::Defund { to: self.to?, amount },
             Kind::JoinMember => Action::JoinMember { member: self.member? },
-            Kind::Freeze => Action::Freeze { to: self.to?, debits: self.frozen?.debits, credits: self.frozen?.credits },
+            Kind::Freeze => self.frozen?.build_action(self.to?)?,
             Kind::Cancel => Action::Cancel,
             _ => return None,
         })

@@ -1,20 +1,47 @@
 //! A signed transaction as JSON.
 
 use qledger_types::{
-    AccountId, Action, GroupHash, Hash, Height, MalformedTransaction, MemberId, PublicKey, Reference, Signature,
-    Transaction, TransactionBody, TransactionKind,
+    AccountId, Action, FreezeDirection, GroupHash, Hash, Height, MalformedTransaction, MemberId, PublicKey, Reference,
+    Signature, Transaction, TransactionBody, TransactionKind,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::Amount;
 
-/// What a freeze stops.
+/// The directions in which an account is frozen.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Frozen {
     pub debits: bool,
     pub credits: bool,
+}
+
+/// What a freeze sets. From rule version 3 on, one direction may be omitted, which keeps it as it is.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct FreezeFlags {
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub debits: Option<bool>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub credits: Option<bool>,
+}
+
+impl FreezeFlags {
+    /// `detail` is the `value` of V29.
+    pub fn from_detail(detail: u16) -> Self {
+        let read_flag = |bit: u16| (detail >> 2 & bit == 0).then_some(detail & bit != 0);
+        Self { debits: read_flag(1), credits: read_flag(2) }
+    }
+
+    /// `None` if both directions are omitted.
+    pub fn build_action(self, to: AccountId) -> Option<Action> {
+        Some(match (self.debits, self.credits) {
+            (Some(debits), Some(credits)) => Action::Freeze { to, debits, credits },
+            (Some(is_frozen), None) => Action::MaskedFreeze { to, direction: FreezeDirection::Debits, is_frozen },
+            (None, credits) => Action::MaskedFreeze { to, direction: FreezeDirection::Credits, is_frozen: credits? },
+        })
+    }
 }
 
 /// A leg's position in its group (V9).
@@ -46,7 +73,7 @@ pub struct TransactionRequest {
     pub member: Option<MemberId>,
     /// For `freeze`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub frozen: Option<Frozen>,
+    pub frozen: Option<FreezeFlags>,
     /// For `hold`: the latest block time at which it can be posted, in Unix milliseconds; 0 means never.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub expires_ms: Option<u64>,
@@ -76,6 +103,8 @@ pub enum TargetError {
     Missing(TransactionKind, &'static str),
     #[error("a {0} transaction has no `{1}`")]
     Unexpected(TransactionKind, &'static str),
+    #[error("`frozen` is empty, expected `debits`, `credits` or both")]
+    NoDirection,
     #[error("`release` is a kind of receipt, not of transaction")]
     Release,
 }
@@ -105,7 +134,9 @@ impl TransactionRequest {
         };
         match action {
             Action::OpenMemberAccount { member, .. } | Action::JoinMember { member } => request.member = Some(member),
-            Action::Freeze { debits, credits, .. } => request.frozen = Some(Frozen { debits, credits }),
+            Action::Freeze { .. } | Action::MaskedFreeze { .. } => {
+                request.frozen = Some(FreezeFlags::from_detail(action.get_detail()));
+            }
             Action::Hold { expires_ms, .. } => request.expires_ms = Some(expires_ms),
             Action::Post { hold_reference, .. } | Action::Void { hold_reference } => {
                 request.hold_reference = Some(hold_reference);
@@ -162,8 +193,7 @@ impl TransactionRequest {
             }
             TransactionKind::JoinMember => Action::JoinMember { member: take_field!(member) },
             TransactionKind::Freeze => {
-                let Frozen { debits, credits } = take_field!(frozen);
-                Action::Freeze { to: take_field!(to), debits, credits }
+                take_field!(frozen).build_action(take_field!(to)).ok_or(TargetError::NoDirection)?
             }
             TransactionKind::ReplaceKey => Action::ReplaceKey { to: take_field!(to), key: take_field!(new_key) },
             TransactionKind::Fund => Action::Fund { to: take_field!(to), amount },

@@ -4,7 +4,7 @@ use qledger_types::{AccountId, Height, MemberId, NO_ACCOUNT, Receipt, Reference,
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Amount, Frozen, MerkleProof, PaymentView};
+use crate::{Amount, FreezeFlags, MerkleProof, PaymentView};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -66,7 +66,7 @@ pub struct ReceiptView {
     pub member: Option<MemberId>,
     /// Only for `freeze`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub frozen: Option<Frozen>,
+    pub frozen: Option<FreezeFlags>,
     /// Only for `release`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub cause: Option<ReleaseCause>,
@@ -103,8 +103,7 @@ impl ReceiptView {
             to_entry_count: receipt.to_entry_count.get(),
             unique: receipt.is_unique == 1,
             member: matches!(kind, TransactionKind::OpenMemberAccount | TransactionKind::JoinMember).then_some(detail),
-            frozen: (kind == TransactionKind::Freeze)
-                .then_some(Frozen { debits: detail & 1 != 0, credits: detail & 2 != 0 }),
+            frozen: (kind == TransactionKind::Freeze).then(|| FreezeFlags::from_detail(detail)),
             cause: causes.find(|cause| kind == TransactionKind::Release && *cause as u16 == detail),
         }
     }

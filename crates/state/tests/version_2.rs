@@ -13,6 +13,7 @@ use serde_json::Value;
 const COMMIT: u64 = 5;
 const DISCARD: u64 = 6;
 const EXECUTE: u64 = 8;
+const EXECUTE_VERSION_3: u64 = 9;
 
 fn take_records<T: Record>(bytes: &mut &[u8], count: u32) -> Records<T> {
     Records::from_bytes(bytes.split_off(..count as usize * size_of::<T>()).unwrap().to_vec()).unwrap()
@@ -73,7 +74,7 @@ fn follow_vector(vector: &Value) -> Vec<Outputs> {
     let (mut pending, mut applied) = (None, Vec::new());
     for step in vector["steps"].as_array().unwrap() {
         match (step["type"].as_u64().unwrap(), step["reply"].as_str()) {
-            (EXECUTE, Some(reply)) if reply.len() > 2 * size_of::<ExecutionResult>() => {
+            (EXECUTE | EXECUTE_VERSION_3, Some(reply)) if reply.len() > 2 * size_of::<ExecutionResult>() => {
                 let (result, outputs) = decode_reply(&hex::decode(reply).unwrap());
                 check_invariants(&state, vector, step, &result, &outputs);
                 pending = Some((result, outputs));
@@ -105,4 +106,19 @@ fn roots_proofs_and_checkpoints_match_the_model() {
     let blocks: Vec<_> = vectors.flat_map(|vector| follow_vector(&vector)).collect();
     assert!(blocks.iter().filter(|outputs| !outputs.get_hold_changes().is_empty()).count() > 5);
     assert!(blocks.iter().any(|outputs| outputs.get_summary().unwrap().payments_after > 0));
+}
+
+#[test]
+fn files_that_omit_the_rule_version_have_version_2() {
+    assert_eq!(serde_json::from_str::<qledger_types::Rules>("{}").unwrap().version, 2);
+    let export = r#"{"max_lifetime": 1024, "hold_quota": 1, "issuer": 0, "members": []}"#;
+    assert_eq!(serde_json::from_str::<BlockSettings>(export).unwrap().rule_version, 2);
+}
+
+#[test]
+fn masked_freezes_pass_the_check() {
+    let vector = serde_json::from_str(include_str!("../../../spec/vectors/version-3/freeze-values.json")).unwrap();
+    let blocks = follow_vector(&vector);
+    let details = blocks.iter().flat_map(|outputs| outputs.get_receipts()).map(|receipt| receipt.detail.get());
+    assert_eq!(Vec::from_iter(details), [4, 4, 9, 6]);
 }

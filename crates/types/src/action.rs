@@ -60,7 +60,15 @@ impl std::fmt::Display for TransactionKind {
     }
 }
 
-/// What a transaction does. Only the first three exist in bodies of version 1.
+/// One of the two flags of a freeze.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum FreezeDirection {
+    Debits,
+    Credits,
+}
+
+/// What a transaction does. Only the first three exist in bodies of version 1. `MaskedFreeze` keeps the other
+/// direction as it is, and needs rule version 3 (V29).
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Action {
     Transfer { to: AccountId, amount: u64 },
@@ -70,6 +78,7 @@ pub enum Action {
     OpenMemberAccount { member: MemberId, key: PublicKey },
     JoinMember { member: MemberId },
     Freeze { to: AccountId, debits: bool, credits: bool },
+    MaskedFreeze { to: AccountId, direction: FreezeDirection, is_frozen: bool },
     ReplaceKey { to: AccountId, key: PublicKey },
     Fund { to: AccountId, amount: u64 },
     Defund { to: AccountId, amount: u64 },
@@ -89,6 +98,8 @@ pub enum MalformedTransaction {
     Padding,
     #[error("{field} is {value} in a {kind} transaction, expected {minimum} to {maximum}")]
     Range { kind: TransactionKind, field: &'static str, value: u64, minimum: u64, maximum: u64 },
+    #[error("flags is {0} in a freeze transaction, expected 0 to 4, 6, 8 or 9")]
+    FreezeFlags(u64),
     #[error("lifetime is {lifetime}, expected 1 to expiry_height {expiry_height}")]
     Lifetime { lifetime: u16, expiry_height: Height },
 }
@@ -123,7 +134,7 @@ impl Action {
             Self::Cancel => TransactionKind::Cancel,
             Self::OpenMemberAccount { .. } => TransactionKind::OpenMemberAccount,
             Self::JoinMember { .. } => TransactionKind::JoinMember,
-            Self::Freeze { .. } => TransactionKind::Freeze,
+            Self::Freeze { .. } | Self::MaskedFreeze { .. } => TransactionKind::Freeze,
             Self::ReplaceKey { .. } => TransactionKind::ReplaceKey,
             Self::Fund { .. } => TransactionKind::Fund,
             Self::Defund { .. } => TransactionKind::Defund,
@@ -139,6 +150,7 @@ impl Action {
         match *self {
             Self::Transfer { to, .. }
             | Self::Freeze { to, .. }
+            | Self::MaskedFreeze { to, .. }
             | Self::ReplaceKey { to, .. }
             | Self::Fund { to, .. }
             | Self::Defund { to, .. }
@@ -178,6 +190,8 @@ impl Action {
         match *self {
             Self::OpenMemberAccount { member, .. } | Self::JoinMember { member } => member,
             Self::Freeze { debits, credits, .. } => u16::from(debits) | u16::from(credits) << 1,
+            Self::MaskedFreeze { direction: FreezeDirection::Debits, is_frozen, .. } => 8 | u16::from(is_frozen),
+            Self::MaskedFreeze { direction: FreezeDirection::Credits, is_frozen, .. } => 4 | u16::from(is_frozen) << 1,
             _ => 0,
         }
     }
@@ -220,10 +234,12 @@ impl Action {
             TransactionKind::Cancel => require_zero(Self::Cancel)?,
             TransactionKind::OpenMemberAccount => Self::OpenMemberAccount { member: read_member()?, key },
             TransactionKind::JoinMember => Self::JoinMember { member: read_member()? },
-            TransactionKind::Freeze => {
-                let flags = check_range("flags", value, 0, 3)?;
-                Self::Freeze { to, debits: flags & 1 != 0, credits: flags & 2 != 0 }
-            }
+            TransactionKind::Freeze => match (value, value & 1 != 0, value & 2 != 0) {
+                (0..=3, debits, credits) => Self::Freeze { to, debits, credits },
+                (4 | 6, _, is_frozen) => Self::MaskedFreeze { to, direction: FreezeDirection::Credits, is_frozen },
+                (8 | 9, is_frozen, _) => Self::MaskedFreeze { to, direction: FreezeDirection::Debits, is_frozen },
+                _ => return Err(MalformedTransaction::FreezeFlags(value)),
+            },
             TransactionKind::ReplaceKey => {
                 Self::ReplaceKey { to: check_range("to", value, 0, u32::MAX.into())? as AccountId, key }
             }

@@ -1,4 +1,4 @@
-//! The chain's settings under rule version 2 (V10).
+//! The chain's settings from rule version 2 on (V10).
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -7,7 +7,7 @@ use utoipa::ToSchema;
 use crate::{AccountId, ImplementationSet, NO_ACCOUNT};
 
 /// The newest version of the execution rules that this build implements.
-pub const RULE_VERSION: u16 = 2;
+pub const RULE_VERSION: u16 = 3;
 pub const MAX_MEMBERS: usize = 4095;
 pub const MAX_VERSION_2_BLOCK_TRANSACTIONS: u64 = 245_760;
 /// The most expired holds that one block releases.
@@ -29,6 +29,7 @@ pub struct Member {
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct Rules {
+    #[serde(default = "get_omitted_rule_version")]
     pub version: u16,
     /// `max_lifetime` is this time in block intervals, so that shorter blocks do not shorten it.
     pub max_lifetime_ms: u32,
@@ -41,6 +42,11 @@ pub struct Rules {
     pub issuer: Option<AccountId>,
     #[borsh(deserialize_with = "crate::decode_bounded_list::<_, _, MAX_MEMBERS>")]
     pub members: Vec<Member>,
+}
+
+/// The chain id of a genesis file that omits `version` depends on this value, as does the replay of a dispute export.
+fn get_omitted_rule_version() -> u16 {
+    2
 }
 
 /// The chain id of a genesis file that omits `window_limit` depends on this value.
@@ -116,6 +122,7 @@ impl Rules {
     pub fn build_block_settings(&self, block_interval_ms: u32) -> BlockSettings {
         let encode_member = |member: &Member| (member.account.unwrap_or(NO_ACCOUNT), member.account_quota);
         BlockSettings {
+            rule_version: self.version,
             max_lifetime: self.compute_max_lifetime(block_interval_ms).into(),
             hold_quota: self.hold_quota,
             issuer: self.issuer.unwrap_or(NO_ACCOUNT),
@@ -127,6 +134,10 @@ impl Rules {
 /// Its Borsh encoding is that part of an execute request (X9).
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct BlockSettings {
+    /// It selects the type of the request (X10), and is no part of its payload.
+    #[borsh(skip)]
+    #[serde(default = "get_omitted_rule_version")]
+    pub rule_version: u16,
     pub max_lifetime: u32,
     pub hold_quota: u32,
     pub issuer: AccountId,

@@ -84,6 +84,11 @@ impl TransactionBody {
         self.expiry_height.get().saturating_sub(lifetime).saturating_add(1)..=self.expiry_height.get()
     }
 
+    /// Whether only rule version 3 and later execute the body (V29).
+    pub fn is_masked_freeze(&self) -> bool {
+        self.kind == TransactionKind::Freeze as u8 && matches!(self.parse_action(), Ok(Action::MaskedFreeze { .. }))
+    }
+
     pub fn parse_action(&self) -> Result<Action, MalformedTransaction> {
         let (lifetime, expiry_height) = (self.lifetime.get(), self.expiry_height.get());
         let last_kind = match self.version {

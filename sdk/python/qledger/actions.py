@@ -7,7 +7,7 @@ from typing import NamedTuple
 from .arguments import Reference, check_integer, check_new_key, parse_reference
 
 MAX_MEMBERS = 4095
-CANCEL_KIND, POST_KIND, VOID_KIND, LEG_KIND = 4, 12, 13, 14
+CANCEL_KIND, FREEZE_KIND, POST_KIND, VOID_KIND, LEG_KIND = 4, 7, 12, 13, 14
 
 
 @dataclass(frozen=True, slots=True)
@@ -51,7 +51,7 @@ class JoinMember:
 
 @dataclass(frozen=True, slots=True)
 class Freeze:
-    """Sent from the member's account. It sets both directions: False unfreezes one, and None is refused (W10).
+    """Sent from the member's account. False unfreezes a direction. None keeps one, and needs rule version 3 (W10).
 
     It also admits `account`.
     """
@@ -119,15 +119,9 @@ class EncodedAction(NamedTuple):
     kind: int
     value: int
     target: bytes
-    # The flags that a freeze must leave unchanged.
-    kept_flags: int = 0
 
-    def require_explicit_flags(self) -> None:
-        if self.kept_flags:
-            raise ValueError(
-                "Freeze with debits or credits None needs rule version 3: under rule version 2 a freeze sets both "
-                "directions, and so could undo a concurrent one; expected True or False"
-            )
+    def is_masked_freeze(self) -> bool:
+        return self.kind == FREEZE_KIND and self.value > 3
 
     def is_retry_of(self, first: "EncodedAction") -> bool:
         """A leg's group hash depends on the height of signing, so it is not compared."""
@@ -165,8 +159,10 @@ def encode_action(action: Action) -> EncodedAction:
         case Void(hold_reference):
             kind, value, target = VOID_KIND, 0, parse_reference(hold_reference)
         case Freeze(account, debits, credits):
+            if debits is None and credits is None:
+                raise ValueError("Freeze has debits and credits None, expected True or False for at least one")
             flags, kept_flags = bool(debits) | bool(credits) << 1, (debits is None) | (credits is None) << 1
-            return EncodedAction(7, flags, encode_account("account", account), kept_flags)
+            kind, value, target = FREEZE_KIND, flags | kept_flags << 2, encode_account("account", account)
         case _:
             kind, value, target = encode_member_action(action)
     return EncodedAction(kind, check_integer("amount", value, 64), target)

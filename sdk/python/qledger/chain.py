@@ -69,6 +69,8 @@ class VerifiedChain:
         self._first_trusted_epoch = 0
         # No block up to this height consumed a reference. It is final once rule version 2 has begun.
         self.last_version_1_height = 0
+        # The last height under an earlier rule version. Up to it, a body of version 1 may have settled a reference.
+        self.last_unprotected_height = 0
         # The payment window covers no lower height, even if the longest lifetime has grown since (V11).
         self.min_unused_through = 0
         self._headers: dict[int, VerifiedHeader] = {}
@@ -82,6 +84,10 @@ class VerifiedChain:
     def count_members(self) -> int:
         rules = self._get_membership(self.get_latest_epoch()).rules
         return len(rules.members) if rules else 0
+
+    def get_rule_version(self) -> int:
+        rules = self._get_membership(self.get_latest_epoch()).rules
+        return rules.version if rules else 1
 
     def get_max_lifetime(self) -> int | None:
         return self._get_membership(self.get_latest_epoch()).compute_max_lifetime()
@@ -174,6 +180,8 @@ class VerifiedChain:
                 self.last_version_1_height = self.min_unused_through = height
             else:
                 self.min_unused_through = max(self.min_unused_through, height - max_lifetime)
+            if max_lifetime is None or (membership.rules and membership.rules.version > self.get_rule_version()):
+                self.last_unprotected_height = height
             self._transitions.append(transition)
             for former_epoch in reversed(range(self._first_trusted_epoch, epoch + 1)):
                 if is_retired(self._get_membership(former_epoch), membership):

@@ -173,6 +173,11 @@ class Client:
     def _decide_orders(self, keys: Keys, orders: list[Order], *, is_cancel: bool) -> list[Outcome]:
         chunks = [orders[start : start + CHUNK_SIZE] for start in range(0, len(orders), CHUNK_SIZE)]
         decide_chunk = partial(self._components.payer.decide_chunk, select_keys(keys, orders), is_cancel)
+        try:
+            # A ValueError must precede the submission of every chunk.
+            self._components.session.run_steps(self._components.references.require_freeze_mask(orders))
+        except QledgerError as error:
+            return [build_unknown(error)] * len(orders)
         return self._run_chunks(decide_chunk, chunks)
 
     def _run_chunks(self, decide_chunk: Callable[[T], Steps[list[Outcome]]], chunks: list[T]) -> list[Outcome]:

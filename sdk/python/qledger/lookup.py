@@ -107,7 +107,7 @@ class PaymentIndex:
             return bound
         # A result at or below the bound refutes that bound.
         start = bound if result.height > bound else 0
-        is_only_result = start >= max(chain.get_payments_after(), chain.last_version_1_height)
+        is_only_result = start >= max(chain.get_payments_after(), chain.last_unprotected_height)
         return None if result.is_settlement() or is_only_result else start
 
     def _look_up_batch(self, evidence: Evidence, batch: Batch) -> None:

@@ -202,7 +202,7 @@ class Payer:
             if (heights := transaction.list_heights()).stop <= chain.head.height + 1:
                 return False
             if transaction.is_unique():
-                return heights.start <= chain.last_version_1_height
+                return heights.start <= chain.last_unprotected_height
             return any(transaction.payment_id[1]) and chain.get_max_lifetime() is not None
 
         trackers = [tracker for unit in units for tracker in unit.trackers if is_unprotected(tracker.transaction)]

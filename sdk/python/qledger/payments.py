@@ -28,5 +28,4 @@ class Payment:
         deadline_ms = check_integer("deadline_ms", self.deadline_ms, 64)
         created_at_ms = None if self.created_at is None else parse_creation_time(self.created_at)
         action = encode_action(self.action)
-        action.require_explicit_flags()
         return Order(payment_id, action, deadline_ms, self.unused_through, 0, created_at_ms)

@@ -22,6 +22,7 @@ class ReferenceChecker:
         Consensus detects a result after a height that the payment window covers. Any other order is looked up, and so
         is one that is not known to be unused through `min_unused_through`.
         """
+        yield from self.require_freeze_mask(orders)
         orders = yield from self.assign_lifetimes(orders, reads_head, min_unused_through)
         report = yield from self.find_results([order for order in orders if not order.lifetime], is_group=is_group)
         lifetime = self.window.select_lifetime(report.height) or self.window.get_max_lifetime()
@@ -48,10 +49,27 @@ class ReferenceChecker:
             for order, height in zip(orders, heights, strict=True)
         ]
 
+    def require_freeze_mask(self, orders: Sequence[Order]) -> Steps[None]:
+        """Fail for a freeze of one direction below rule version 3 (W10). The cached head may precede the upgrade."""
+        if self.index.session.chain.get_rule_version() >= 3 or not any(
+            item.action.is_masked_freeze() for item in orders
+        ):
+            return
+        yield from self.window.refresh_head(is_forced=True)
+        if self.index.session.chain.get_rule_version() < 3:
+            raise ValueError(
+                "Freeze with debits or credits None needs rule version 3: under rule version 2 a freeze sets both "
+                "directions, and so could undo a concurrent one; expected True or False"
+            )
+
     def find_results(self, orders: Sequence[Order], *, is_group: bool = False) -> Steps[LookupReport]:
         """Require every node's denial, and fail each order that a body of version 1 may still pay (K26)."""
         report = yield from self.index.find_results(orders, Evidence.EVERY_NODE, is_group=is_group)
-        upgrade_height = self.index.session.chain.last_version_1_height
+        chain = self.index.session.chain
+        # No block after the lookup then executes such a body (V28).
+        if chain.get_rule_version() >= 3 and chain.last_unprotected_height <= report.height:
+            return report
+        upgrade_height = chain.last_version_1_height
         for order in orders if report.height < upgrade_height + MAX_LIFETIME else ():
             precedes_upgrade = order.unused_through is not None and order.unused_through < upgrade_height
             if precedes_upgrade and order.id not in report.results:

@@ -31,7 +31,8 @@ class SinglePayer:
         self._coalescer = Coalescer(self._session.nodes.workers, BATCH_INTERVAL_S, self._send_batch)
 
     def send_payment(self, key: SecretKey, order: Order) -> Outcome:
-        if order.action.kind == CANCEL_KIND or (order.created_at_ms is None and order.unused_through is None):
+        has_no_bound = order.created_at_ms is None and order.unused_through is None
+        if order.action.kind == CANCEL_KIND or order.action.is_masked_freeze() or has_no_bound:
             return self._session.run_steps(self._payer.decide_chunk({order.id[0]: key}, False, [order]))[0]
         return self._session.run_from_caller(self._decide_payment(PaymentCall((), key, order)))
 

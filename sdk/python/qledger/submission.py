@@ -34,7 +34,7 @@ REFUSALS = {
     6: (503, "backlog_full", "the backlog is full"),
     7: (429, "rate_limited", "the budget of rejected transactions is used up"),
     8: (429, "rate_limited", "the budget of new accounts is used up"),
-    9: (400, "malformed_transaction", "the chain runs rule version 1, which has no unique transactions"),
+    9: (400, "malformed_transaction", "the chain's rule version excludes this body"),
     10: (409, "reference_used", "the reference of another transaction of the bulk or group has a result"),
     11: (503, "history_incomplete", "the node lacks recent blocks"),
 }

@@ -35,7 +35,7 @@ class Order(NamedTuple):
     created_at_ms: int | None = None
 
     def encode_body(self, public_key: bytes) -> bytes:
-        (sender, reference), (kind, value, target, _), deadline_ms, unused_through, lifetime, _ = self
+        (sender, reference), (kind, value, target), deadline_ms, unused_through, lifetime, _ = self
         expiry_height = (unused_through or 0) + lifetime
         return BODY.pack(2, kind, lifetime, sender, value, expiry_height, deadline_ms, reference, public_key, target)
 
@@ -182,5 +182,4 @@ def sign_transaction(
     )
     deadline_ms = check_integer("deadline_ms", deadline_ms, 64)
     order = Order(payment_id, encode_action(action), deadline_ms, unused_through, lifetime)
-    order.action.require_explicit_flags()
     return sign_bulk(chain_id, key, [order.encode_body(key.public_key)])[0]

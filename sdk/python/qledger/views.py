@@ -8,13 +8,17 @@ from .records import EXPIRY_CAUSE, POST_CAUSE, VOID_CAUSE, Receipt
 
 PaymentState = Literal["settled", "rejected", "cancelled", "held", "posted", "voided", "expired", "unknown"]
 MAX_AMOUNT = (1 << 64) - 1
-# By the flags of the freeze.
-FREEZE_SUMMARIES = (
-    "Debits and credits of {} unfrozen.",
-    "Debits of {} frozen, credits allowed.",
-    "Credits of {} frozen, debits allowed.",
-    "Debits and credits of {} frozen.",
-)
+# By the `value` of the freeze (V29).
+FREEZE_SUMMARIES = {
+    0: "Debits and credits of {} unfrozen.",
+    1: "Debits of {} frozen, credits allowed.",
+    2: "Credits of {} frozen, debits allowed.",
+    3: "Debits and credits of {} frozen.",
+    4: "Credits of {} unfrozen, debits unchanged.",
+    6: "Credits of {} frozen, debits unchanged.",
+    8: "Debits of {} unfrozen, credits unchanged.",
+    9: "Debits of {} frozen, credits unchanged.",
+}
 
 
 class LegView(NamedTuple):

@@ -54,7 +54,8 @@ class PaymentWindow:
     def select_lifetime(self, unused_through: int | None) -> int | None:
         """Return None unless the window covers `unused_through` for another quarter of the longest lifetime."""
         longest = self.get_max_lifetime()
-        if unused_through is None or unused_through < self._chain.min_unused_through:
+        lowest_bound = max(self._chain.min_unused_through, self._chain.last_unprotected_height)
+        if unused_through is None or unused_through < lowest_bound:
             return None
         age, shorter = self._chain.head.height - unused_through, longest - longest // 8 * 3
         return shorter if age <= shorter * 3 // 4 else longest if age <= longest * 3 // 4 else None

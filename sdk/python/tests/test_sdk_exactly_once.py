@@ -181,7 +181,7 @@ def test_reference_of_rule_version_1_is_not_paid_again(tmp_path: Path, create_pr
             assert isinstance(outcome, Settled)
             with pytest.raises(ValueError, match="qledger upgrade"):
                 client.sign_transaction(key, account, Transfer(1, 1))
-            run_command(devnet, "upgrade")
+            run_command(devnet, "upgrade", "--rule-version=2")
             wait_for_blocks(client, 2)
             payment = Payment(account, reference, Transfer(1, 1))
             proxy.server.requests.clear()

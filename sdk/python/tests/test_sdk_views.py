@@ -62,7 +62,7 @@ def test_view_matches_the_vector(case: Any) -> None:
 
 @pytest.fixture(scope="module")
 def devnet(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Devnet]:
-    with run_devnet(tmp_path_factory.mktemp("sdk") / "net", "--block-interval-ms=100") as devnet:
+    with run_devnet(tmp_path_factory.mktemp("sdk") / "net", "--block-interval-ms=100", "--rule-version=2") as devnet:
         yield devnet
 
 

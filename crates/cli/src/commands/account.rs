@@ -2,12 +2,12 @@
 
 use std::process::ExitCode;
 
-use anyhow::{Result, anyhow};
+use anyhow::Result;
 use qledger_schema::Amount;
-use qledger_types::{AccountId, Action, MAX_MEMBERS, MemberId, PublicKey};
+use qledger_types::{AccountId, Action, FreezeDirection, MAX_MEMBERS, MemberId, PublicKey};
 
 use super::key::parse_public_key;
-use crate::sending::{SendOptions, mark_unsent, send_action};
+use crate::sending::{SendOptions, send_action};
 
 const MEMBER_IDS: std::ops::RangeInclusive<i64> = 1..=MAX_MEMBERS as i64;
 
@@ -94,6 +94,14 @@ pub struct KeyChange {
     options: SendOptions,
 }
 
+fn build_freeze(to: AccountId, only: Option<Direction>, is_frozen: bool) -> Action {
+    match only {
+        None => Action::Freeze { to, debits: is_frozen, credits: is_frozen },
+        Some(Direction::Debits) => Action::MaskedFreeze { to, direction: FreezeDirection::Debits, is_frozen },
+        Some(Direction::Credits) => Action::MaskedFreeze { to, direction: FreezeDirection::Credits, is_frozen },
+    }
+}
+
 pub fn run_command(command: Command) -> Result<ExitCode> {
     let (from, action, options) = match command {
         Command::Open { from, member: Some(member), change, .. } => {
@@ -106,16 +114,9 @@ pub fn run_command(command: Command) -> Result<ExitCode> {
         ),
         Command::RotateKey { account, change } => (account, Action::RotateKey { key: change.new_key }, change.options),
         Command::Join { account, member, options } => (account, Action::JoinMember { member }, options),
-        Command::Freeze { only: Some(_), options, .. } | Command::Unfreeze { only: Some(_), options, .. } => {
-            let message = "--only needs rule version 3: under rule version 2 a freeze sets both directions, and so could \
-                           undo a concurrent one. Omit --only to set both";
-            return mark_unsent(Err(anyhow!(message)), &options.payment);
-        }
-        Command::Freeze { target, only: None, options } => {
-            (target.from, Action::Freeze { to: target.account, debits: true, credits: true }, options)
-        }
-        Command::Unfreeze { target, only: None, options } => {
-            (target.from, Action::Freeze { to: target.account, debits: false, credits: false }, options)
+        Command::Freeze { target, only, options } => (target.from, build_freeze(target.account, only, true), options),
+        Command::Unfreeze { target, only, options } => {
+            (target.from, build_freeze(target.account, only, false), options)
         }
         Command::ReplaceKey { target, change } => {
             (target.from, Action::ReplaceKey { to: target.account, key: change.new_key }, change.options)

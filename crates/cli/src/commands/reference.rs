@@ -94,6 +94,8 @@ pub fn run_cancel(CancelArguments { key, lookup }: CancelArguments) -> Result<Ex
         }
         if is_settled {
             print_progress!("error: the payment has settled, so it cannot be cancelled");
+        } else if client.get_window().is_ok_and(|window| window.rule_version >= 3) {
+            print_progress!("The payment did not settle, and now cannot.");
         } else {
             print_progress!(
                 "The payment did not settle, and now cannot, unless a transaction that was signed in version 1 with \

@@ -32,7 +32,7 @@ async fn order_signed_again_after_the_window_gets_its_first_result() {
     ];
     let version_1_body = TransactionBody::new(1, key.get_public_key(), orders[2].1, Reference([3; 16]), 1000);
     let mut first_results = vec![submit_body(version_1_body).await.unwrap()];
-    workspace.run_command("upgrade --max-lifetime-ms 10000");
+    workspace.run_command("upgrade --rule-version 2 --max-lifetime-ms 10000");
     workspace.wait_for_blocks(2);
     for (reference, action, _) in [orders[1], orders[0]] {
         first_results.insert(0, submit_body(build_body(reference, action).await).await.unwrap());

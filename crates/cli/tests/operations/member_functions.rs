@@ -15,7 +15,7 @@ fn start_devnet(workspace: &Workspace) -> Devnet {
     for name in ["a", "b"] {
         workspace.run_command(&format!("key generate {name}.key"));
     }
-    workspace.start_devnet_with_rules(Some(Rules { issuer: Some(0), members, ..Rules::default() }))
+    workspace.start_devnet_with_rules(Some(Rules { version: 2, issuer: Some(0), members, ..Rules::default() }))
 }
 
 fn derive_reference(command: &str) -> String {

@@ -211,7 +211,7 @@ fn build_shell_program(script: &str) -> Program {
 pub fn reports_an_exit_without_a_further_request() {
     let chain = Chain::new(0);
     let replies =
-        [&[1], &8_u64.to_le_bytes()[..], b"\x02\0\0\0flat\x02", &32_u64.to_le_bytes(), &chain.state_roots[0].0];
+        [&[1], &8_u64.to_le_bytes()[..], b"\x03\0\0\0flat\x02", &32_u64.to_le_bytes(), &chain.state_roots[0].0];
     let escaped_replies = String::from_iter(replies.concat().iter().map(|byte| format!("\\{byte:03o}")));
     // The hello and the import request, each after a header of 9 bytes.
     let request_bytes = 9 + 40 + 9 + chain.directory.path().join("checkpoint").as_os_str().len();

@@ -226,7 +226,7 @@ fn propose_change(proposal: &Proposal) -> Result<ExitCode> {
             ChangeAction::SetParameters(policy.override_parameters(membership.parameters, *block_interval_ms))
         }
         Proposal::Implementation { name, .. } => ChangeAction::AddImplementation(name.clone()),
-        Proposal::Rules { rules, .. } => rules.build_action(&membership),
+        Proposal::Rules { rules, .. } => ChangeAction::SetRules(rules.build_settings(&membership)),
         Proposal::Member { member, .. } => member.build_action(&membership)?,
         Proposal::Issuer { account, .. } => ChangeAction::SetIssuer(*account),
         Proposal::OperatorKey { validator, new_key, .. } => {

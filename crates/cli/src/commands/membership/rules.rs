@@ -1,4 +1,4 @@
-//! The options that set rule version 2's limits, members and issuer.
+//! The options that set the rule version, and its limits, members and issuer.
 
 use anyhow::{Context, Result};
 use qledger_types::{AccountId, ChangeAction, Member, Membership, RULE_VERSION, RuleSettings, Rules};
@@ -22,10 +22,9 @@ pub struct RuleArguments {
 }
 
 impl RuleArguments {
-    /// The newest rules, with the members and the issuer of `current`.
+    /// Keeps the version, the members and the issuer of `current`.
     pub fn override_rules(&self, current: Rules) -> Rules {
         Rules {
-            version: RULE_VERSION,
             max_lifetime_ms: self.max_lifetime_ms.unwrap_or(current.max_lifetime_ms),
             window_limit: self.window_limit.unwrap_or(current.window_limit),
             hold_quota: self.hold_quota.unwrap_or(current.hold_quota),
@@ -33,15 +32,16 @@ impl RuleArguments {
         }
     }
 
-    pub fn build_action(&self, membership: &Membership) -> ChangeAction {
+    /// Keeps the rule version, unless it is 1, which has no limits.
+    pub fn build_settings(&self, membership: &Membership) -> RuleSettings {
         let initial = Rules::from_block_interval(membership.parameters.block_interval_ms);
-        ChangeAction::SetRules(self.override_rules(membership.rules.clone().unwrap_or(initial)).get_settings())
+        self.override_rules(membership.rules.clone().unwrap_or(initial)).get_settings()
     }
 }
 
 #[derive(clap::Args)]
 pub struct GenesisRuleArguments {
-    /// The version of the execution rules. Version 1 is for executors that implement no later one [default: 2]
+    /// The version of the execution rules. A lower one is for executors that implement no later one [default: 3]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=i64::from(RULE_VERSION)))]
     pub rule_version: Option<u16>,
     #[command(flatten)]
@@ -51,7 +51,8 @@ pub struct GenesisRuleArguments {
 impl GenesisRuleArguments {
     pub fn build_rules(&self, default_version: u16, block_interval_ms: Option<u32>) -> Option<Rules> {
         let initial = block_interval_ms.map_or_else(Rules::default, Rules::from_block_interval);
-        (self.rule_version.unwrap_or(default_version) > 1).then(|| self.limits.override_rules(initial))
+        let version = self.rule_version.unwrap_or(default_version);
+        (version > 1).then(|| self.limits.override_rules(Rules { version, ..initial }))
     }
 }
 

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Result;
-use qledger_types::{ChangeAction, RULE_VERSION};
+use qledger_types::{ChangeAction, RULE_VERSION, RuleSettings};
 
 use super::rules::RuleArguments;
 use super::{deliver_change, fetch_membership};
@@ -19,6 +19,10 @@ pub struct Arguments {
     /// Activate consensus version 2 instead of a rule version. A genesis of version 3 starts with it
     #[arg(long, conflicts_with = "RuleArguments")]
     consensus: bool,
+    /// The rule version to activate
+    #[arg(long, value_name = "N", default_value_t = RULE_VERSION, conflicts_with = "consensus")]
+    #[arg(value_parser = clap::value_parser!(u16).range(2..=i64::from(RULE_VERSION)))]
+    rule_version: u16,
     #[command(flatten)]
     rules: RuleArguments,
     #[command(flatten)]
@@ -27,11 +31,17 @@ pub struct Arguments {
 
 pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
     let (genesis, membership) = fetch_membership(&arguments.network)?;
-    if !arguments.consensus && membership.get_rule_version() >= RULE_VERSION {
+    if !arguments.consensus && membership.get_rule_version() >= arguments.rule_version {
         print_line!("The chain already runs rule version {}", membership.get_rule_version());
         return Ok(ExitCode::SUCCESS);
     }
-    let action =
-        if arguments.consensus { ChangeAction::UpgradeConsensus } else { arguments.rules.build_action(&membership) };
+    let action = if arguments.consensus {
+        ChangeAction::UpgradeConsensus
+    } else {
+        ChangeAction::SetRules(RuleSettings {
+            version: arguments.rule_version,
+            ..arguments.rules.build_settings(&membership)
+        })
+    };
     deliver_change(&genesis, &membership, action, arguments.output.as_deref(), &arguments.network)
 }
