@@ -4,7 +4,7 @@ A model tester found it on 04284e4. A copy without the journal held only the 17t
 
 **Cause.** Only the 16 lowest senders of the first file sent a marker. The limit dated from markers that were rejections, which have a budget.
 
-**Fix.** Every sender sends the marker before any row, also one that a later version adds. It always has the first file's digest. A journal of an earlier release sends the missing markers in its next run that has an unpaid row.
+**Fix.** Every sender sends the marker before any row, also one that a later version adds. It always has the first file's digest. A journal of an earlier release sends the missing markers in its next run.
 
 **Test.** `test_bug_108_every_sender_has_a_marker` in `crates/cli/tests/operations/pay_copies.rs`. With the program of 04284e4, the copy exited with 0.
 

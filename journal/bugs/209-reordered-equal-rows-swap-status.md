@@ -4,22 +4,17 @@ A model tester found it on 04284e4. Two rows differed only in their labels, and 
 
 **Cause.** Equal rows were numbered by line, and the journal had no labels.
 
-**Fix.** The journal stores a digest of each row's label, and a row keeps the occurrence of its label (K22). Either of two equal rows can therefore be corrected, and the settled one cannot. A new batch numbers equal rows in the order of their labels, so that a re-sorted copy without the journal agrees. The result file pairs bodies of version 1 by the labels that their journal already had.
-
-The options were decided by counterexample:
+**Fix.** Row ids still depend only on the number of equal rows. The journal stores the label of each payment that it signs, and a status goes to a label only if the journal has that label or the pairing does not matter. Otherwise the equal rows are `unknown`, and are neither retried nor corrected (K22). A pairing marker lets only one of two differently sorted copies journal its labels.
 
 | Option | Result |
 |---|---|
 | The label in the reference | A relabelled copy pays again |
-| Labels in the journal only | A re-sorted copy without the journal still exchanges the statuses |
-| Always number by label | An unchanged copy of an earlier release's batch exchanges them |
-| **Labels in the journal, and a marker that says that the batch is numbered by label** | Chosen |
+| Number by label, and let a row keep its occurrence when an equal one is removed | The first fix, withdrawn. It guessed without the journal: a relabelled copy exchanged the statuses, and bugs 827 and 828 paid twice |
+| A marker with the label of each equal row | Not built. Every copy could pair the rows, but it doubles their transactions |
+| **Labels in the journal that signs, and `unknown` elsewhere** | Chosen |
 
-Two copies can now keep different ones of two rejected equal rows, and retry both. A retry that skips an occurrence therefore counts as a version, which closes the removed row.
+**Test.** The `test_bug_209_*` in `crates/cli/tests/operations/pay_copies.rs`. Those of the re-sorted, relabelled and concurrent copies fail with the first fix. With the program of 04284e4, the statuses were exchanged.
 
-Labels are not on the ledger. A copy without the journal cannot tell equal rows apart if their labels were changed into another order, or if an earlier release paid them and the lines
-have moved since.
+**Cost** (counted). 16 journal bytes for each payment. One block and one statement entry for a sender with equal rows of different labels. If only some of them settled, no other journal, and none of an earlier release, reports or retries them. A rejected row cannot be removed or corrected once a higher occurrence has settled, as in 04284e4.
 
-**Test.** The `test_bug_209_*` in `crates/cli/tests/operations/pay_copies.rs`. With the program of 04284e4, the statuses were exchanged, and the correction was refused. The test of the retry guards the fix itself, and passes on 04284e4.
-
-**Cost.** 32 journal bytes for each labelled row. One more statement entry for a batch that has equal rows with different labels.
+**Limit.** An earlier release reads no pairing marker. Without the journal, a file whose only equal row has another label is taken as relabelled.

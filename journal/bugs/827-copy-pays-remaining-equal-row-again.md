@@ -1,11 +1,11 @@
-# Bug 827: After a rejected row is removed, a copy of the file reports an equal, paid row as `rejected`, and `--retry-rejected` pays it again
+# Bug 827: a copy pays the remaining equal row again
 
-**Open.** A model tester found it on 3a4ee6e.
+A model tester found it in the first fix of bug 209. After a rejected row was removed, a copy reported the equal, settled row as `rejected`, and retried it.
 
-**How it showed.** INV-1 is rejected. INV-2, with the same sender, recipient and amount, is added and settles, and INV-1 is removed. On a machine without the journal, that file reports INV-2 as `rejected`, and its retry pays again (3 of 3 runs). 04284e4 refuses the removal, so the fix of bug 209 caused this.
+**Cause.** The row kept occurrence 1, which only one journal recorded. The copy gave it occurrence 0.
 
-**Cause** (by reading). Only the first journal records that INV-2 has occurrence 1. A run that only removes rows records no version and closes no row (crates/cli/src/commands/pay/mod.rs, unique.rs). In the copy, `list_row_ids` gives INV-2 occurrence 0, so the file has the first version's digest.
+**Fix.** No file skips an occurrence ([bug 209](209-reordered-equal-rows-swap-status.md)), so that removal is refused. Before a row is retried or reported as rejected, the occurrences that the file lacks are looked up. A settled one makes it `unknown`.
 
-**Suggested fix.** Before a row is reported as rejected or retried, look up its next occurrences, and stop if one has settled that the file lacks. Record a version whenever a file skips an occurrence.
+**Test.** `test_bug_827_*` in `crates/cli/tests/operations/pay_copies.rs` and `testing/regressions/`. Without the fix, the copy's retry exited with 0. The tester's script needs the removal to succeed, so the tests continue after its refusal.
 
-**Test.** `testing/regressions/test_bug_827_copy_pays_remaining_equal_row_again.py`, an expected failure.
+**Cost** (counted). One more lookup for each rejected row, and two in a retry.

@@ -1,11 +1,11 @@
-# Bug 830: A copy of the first payment file reports a row as `rejected` and `cancelled`, although its correction has been paid
+# Bug 830: a replaced row is reported as cancelled
 
-**Open.** A model tester found it on 3a4ee6e.
+A model tester found it on 04284e4 and later. A copy of the first file reported `rejected` for a row whose correction had settled.
 
-**How it showed.** A rejected row gets another sender and settles. Another machine runs the first version, also with `--cancel`. Its result equals that of a successful cancel, after which the guide permits paying in another way (3 of 3 runs). 04284e4 does the same.
+**Cause.** The result file did not distinguish a row's marker from a cancel.
 
-**Cause** (by reading). `Resolution::from_outcome` (crates/cli/src/commands/pay/attempt.rs) gives a row's marker the reason `cancelled`, and only `select_payable` recognizes markers.
+**Fix.** Such a row is `unknown`, with the reason `replaced`, and so are the rows that equal it (K22).
 
-**Suggested fix.** Call `find_marker_deadlines` for rejected rows before the report. Give a replaced row its own reason and exit status 3, and advise running the latest version.
+**Test.** `test_bug_830_*` in `crates/cli/tests/operations/pay_copies.rs`. Without the fix, the copy exited with 1.
 
-**Test.** `testing/regressions/test_bug_830_replaced_row_reported_as_cancelled.py`, an expected failure.
+**Cost** (counted). A report reads the body of each cancelled row, so it needs a node that stores that block. A replaced version exits with 3.

@@ -1,11 +1,11 @@
-# Bug 833: Bug 108 remains for a batch of over 16 senders that 04284e4 has paid completely: a copy without the journal pays an edited row again
+# Bug 833: a settled batch of 04284e4 keeps its unmarked senders
 
-**Open.** A model tester found it on 3a4ee6e.
+A model tester found it in the fix of bug 108. An edited extract paid a row of the 17th sender again.
 
-**How it showed.** 04284e4 pays a file of 17 senders, and the current release runs it again. Another machine then pays only the 17th sender's row, with another amount (3 of 3 runs).
+**Cause.** A run whose rows had all settled returned before it sent the missing markers.
 
-**Cause** (by reading). `send_payments` (crates/cli/src/commands/pay/mod.rs) returns early if every row has settled, so it sends no missing marker.
+**Fix.** It returns early only if every sender has its marker. The bug remains open until that run. A search of each sender's statement would close it, but every new batch would then compute 128 hashes for each earlier transfer. That was not built.
 
-**Suggested fix.** Send the missing markers in that run too, and make it an upgrade step. Otherwise a new batch must search each sender's statement.
+**Test.** `test_bug_833_*` in `crates/cli/tests/operations/pay_copies.rs`. Without the fix, the extract exited with 0. The one in `testing/regressions/` shows the remaining case.
 
-**Test.** None yet.
+**Cost** (counted). That run needs those senders' keys, and exits with 3 without them.

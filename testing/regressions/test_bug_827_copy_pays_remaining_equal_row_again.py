@@ -2,13 +2,12 @@
 
 from cluster import Cluster
 from cluster_payments import pay_invoices
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 AMOUNT = 1_200_000_000
 OTHER_ROW, ROW = (1, 8, 10), (1, 7, AMOUNT)
 
 
-@mark_known_bug(827)
 def test_bug_827_copy_does_not_repeat_the_remaining_equal_row():
     with Cluster() as cluster:
         cluster.start_network()

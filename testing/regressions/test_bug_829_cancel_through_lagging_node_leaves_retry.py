@@ -6,12 +6,11 @@ import threading
 from cluster import Cluster
 from cluster_payments import pay_rows, read_row_statuses
 from proxies import is_submission, start_http_proxy
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 ROWS = [(1, 7, 1_500_000_000)]
 
 
-@mark_known_bug(829)
 def test_bug_829_cancel_through_a_lagging_node_leaves_no_retry():
     delayed_submissions = []
 

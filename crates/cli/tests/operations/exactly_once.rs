@@ -241,7 +241,7 @@ fn corrected_row_is_neither_retried_nor_corrected_by_another_copy() {
     open_account_100(&workspace);
     workspace.run_command(correction);
     let copy = move_to_new_machine(&workspace, ROWS, 30);
-    workspace.assert_failure(&format!("{copy} --retry-rejected"), 1, "replaced by a corrected file");
+    workspace.assert_failure(&format!("{copy} --retry-rejected"), 3, "replaced by a corrected file");
     workspace.write_file("copy/renamed.csv", &ROWS.replace(",20", ",18"));
     workspace.assert_failure(&copy.replace("30", "28"), 3, "has added or corrected rows");
     workspace.assert_received(100, 19);

@@ -4,10 +4,11 @@ use std::fs;
 use std::process::{Child, Stdio};
 use std::sync::Arc;
 
-use qledger_client::Payment;
+use qledger_client::{MARKER_FLAG, Payment};
 use qledger_devnet::Devnet;
 use qledger_load::keys::TestKey;
-use qledger_types::{Action, Hash, HashTag, Reference, encode};
+use qledger_schema::ReceiptView;
+use qledger_types::{Action, Hash, HashTag, Reference, TransactionKind, encode};
 
 use crate::fixture::{Workspace, wait_until};
 use crate::proxy::{Behavior, Proxy};
@@ -75,19 +76,34 @@ fn derive_row_reference(to: u32, amount: u64, generation: u32) -> Reference {
     Hash::from_value(HashTag::RowReference, &("january", 1u32, to, amount, 0u32, generation)).into()
 }
 
-/// Sends a transfer from account 1, as `pay` of an earlier release did.
+/// Sends `payment` as `pay` of an earlier release did.
+fn send_payment(devnet: &Devnet, payment: Payment) -> ReceiptView {
+    let (client, key) = (build_client(devnet), Arc::new(TestKey::new(payment.id.from)));
+    let outcome = tokio::runtime::Runtime::new().unwrap().block_on(client.send_payment(&payment, key));
+    outcome.get_receipt().unwrap_or_else(|| panic!("{outcome:?}")).clone()
+}
+
 fn send_transfer(devnet: &Devnet, reference: Reference, to: u32, amount: u64) {
-    let (client, payment) = (build_client(devnet), Payment::new(1, reference, Action::Transfer { to, amount }));
-    let outcome =
-        tokio::runtime::Runtime::new().unwrap().block_on(client.send_payment(&payment, Arc::new(TestKey::new(1))));
-    assert!(outcome.get_receipt().is_some(), "{outcome:?}");
+    send_payment(devnet, Payment::new(1, reference, Action::Transfer { to, amount }));
+}
+
+fn send_marker(devnet: &Devnet, reference: Reference, digest: u64) {
+    send_payment(devnet, Payment { deadline_ms: MARKER_FLAG | digest, ..Payment::new(1, reference, Action::Cancel) });
+}
+
+fn derive_marker_reference() -> Reference {
+    Hash::from_value(HashTag::BatchReference, &"january").into()
+}
+
+/// `row_ids` must be sorted.
+fn compute_file_digest(row_ids: &[(u32, u32, u64, u32)]) -> u64 {
+    u64::from_le_bytes(*Hash::from_value(HashTag::BatchContent, &(row_ids, false)).0.first_chunk().unwrap())
 }
 
 /// Sends the marker of d329190 for `row_count` equal rows to account 7.
 fn send_transfer_marker(devnet: &Devnet, amount: u64, row_count: u32) {
-    let rows = Vec::from_iter((0..row_count).map(|occurrence| (1u32, 7u32, amount, occurrence)));
-    let digest = u64::from_le_bytes(*Hash::from_value(HashTag::BatchContent, &(rows, false)).0.first_chunk().unwrap());
-    send_transfer(devnet, Hash::from_value(HashTag::BatchReference, &"january").into(), 1, digest);
+    let row_ids = Vec::from_iter((0..row_count).map(|occurrence| (1, 7, amount, occurrence)));
+    send_transfer(devnet, derive_marker_reference(), 1, compute_file_digest(&row_ids));
 }
 
 #[test]
@@ -289,47 +305,108 @@ fn test_bug_111_node_refuses_an_earlier_client_the_lookup_of_a_replaced_row() {
         runtime.block_on(async { request.send().await }).unwrap().status().as_u16()
     };
     let [cancel, row_marker] = [0, 1].map(|generation| derive_row_reference(7, LARGE_AMOUNT, generation));
-    let batch_marker = Hash::from_value(HashTag::BatchReference, &"january").into();
+    let batch_marker = derive_marker_reference();
     assert_eq!([batch_marker, cancel, row_marker].map(|reference| get_status(reference, "*/*")), [200, 200, 403]);
     assert_eq!(get_status(row_marker, "application/json"), 200);
+}
+
+/// Account 1 can pay one of these rows until [`fund_sender`].
+fn format_equal_rows(labels: &str) -> String {
+    Vec::from_iter(labels.chars().map(|label| format!("1,7,600000000,{label}"))).join(" ")
 }
 
 #[test]
 fn test_bug_209_equal_rows_keep_their_statuses_in_any_order() {
     let workspace = Workspace::create();
     let (_devnet, [a, b, _]) = (workspace.start_devnet(), create_machines(&workspace));
-    let format_rows = |labels: [&str; 2]| labels.map(|label| format!("1,7,600000000,{label}")).join(" ");
-    a.assert_pay(&format_rows(["B", "A"]), "", 1, "1 settled, 1 rejected;");
+    a.assert_pay(&format_equal_rows("BA"), "", 1, "1 settled, 1 rejected;");
     let expected = Vec::from_iter(a.read_statuses().into_iter().rev());
+    a.assert_pay(&format_equal_rows("AB"), "", 1, "1 settled, 1 rejected;");
+    assert_eq!(a.read_statuses(), expected);
+    assert_eq!(expected, ["A=rejected", "B=settled"]);
+    b.assert_pay(&format_equal_rows("AB"), "", 3, "2 unknown;");
     for machine in [&a, &b] {
-        machine.assert_pay(&format_rows(["A", "B"]), "", 1, "1 settled, 1 rejected;");
-        assert_eq!(machine.read_statuses(), expected);
+        machine.assert_pay("1,8,5,B 1,7,600000000,A", "", 3, "may have removed a paid row");
     }
-    let (paid, unpaid) = if expected[0] == "A=settled" { ("A", "B") } else { ("B", "A") };
-    a.assert_pay(&format_rows([unpaid, "renamed"]), "", 1, "1 settled, 1 rejected;");
-    assert_eq!(a.read_statuses()[1], "renamed=settled");
-    for labels in [["X", "Y"], ["W", "V"]] {
-        a.assert_pay(&format_rows(labels), "", 1, "1 settled, 1 rejected;");
-        assert_eq!(a.read_statuses()[1], format!("{}=settled", labels[1]));
-    }
-    b.assert_pay(&format!("1,8,5,{paid} 1,7,600000000,{unpaid}"), "", 3, "no longer has 1 of");
-    b.assert_pay(&format!("1,8,5,{unpaid} 1,7,600000000,{paid}"), "", 0, "2 settled;");
+    a.assert_pay("1,8,5,A 1,7,600000000,B", "", 0, "2 settled;");
+    b.assert_pay(&format_equal_rows("AB"), "", 3, "replaced by a corrected file");
+    b.assert_pay("1,8,5,A 1,7,600000000,B", "", 0, "2 settled;");
     workspace.assert_received(7, 600_000_000);
 }
 
 #[test]
-fn test_bug_209_rejected_first_occurrence_of_an_earlier_release_can_be_corrected() {
+fn test_bug_209_relabelled_equal_rows_are_unknown_and_not_retried() {
     let workspace = Workspace::create();
-    let (devnet, [a, ..]) = (workspace.start_devnet(), create_machines(&workspace));
-    send_transfer_marker(&devnet, 600_000_000, 2);
-    for occurrence in [1u32, 0] {
-        let row = ("january", 1u32, 7u32, 600_000_000u64, occurrence, 0u32);
-        send_transfer(&devnet, Hash::from_value(HashTag::RowReference, &row).into(), 7, 600_000_000);
+    let (_devnet, [a, b, _]) = (workspace.start_devnet(), create_machines(&workspace));
+    a.assert_pay(&format_equal_rows("AB"), "", 1, "1 settled, 1 rejected;");
+    fund_sender(&workspace);
+    for (machine, option) in [(&b, ""), (&b, "--retry-rejected"), (&a, "--retry-rejected"), (&b, "--cancel")] {
+        machine.assert_pay(&format_equal_rows("YX"), option, 3, "1 of the batch's equal rows settled");
+        assert_eq!(machine.read_statuses(), ["Y=unknown", "X=unknown"]);
     }
-    a.assert_pay("1,7,600000000,B 1,7,600000000,A", "", 1, "1 settled, 1 rejected;");
-    assert_eq!(a.read_statuses(), ["B=rejected", "A=settled"]);
-    a.assert_pay("1,7,5,B 1,7,600000000,A", "", 0, "2 settled;");
-    workspace.assert_received(7, 600_000_005);
+    workspace.assert_received(7, 600_000_000);
+    a.assert_pay(&format_equal_rows("AB"), "--retry-rejected", 0, "2 settled;");
+    b.assert_pay(&format_equal_rows("YX"), "", 0, "2 settled;");
+}
+
+#[test]
+fn test_bug_209_concurrent_copies_in_different_orders_do_not_both_pair_labels() {
+    let workspace = Workspace::create();
+    let (devnet, [a, b, _]) = (workspace.start_devnet(), create_machines(&workspace));
+    let node = Proxy::start(&devnet, Behavior::HoldNumber(600_000_000));
+    let process = a.start_pay(&format_equal_rows("AB"), &format!("--node {}", node.url));
+    wait_until(|| node.has_held_request());
+    b.assert_pay(&format_equal_rows("BA"), "", 3, "1 of the batch's equal rows settled");
+    node.release_requests();
+    assert_exit(process, 1, "1 settled, 1 rejected;");
+    workspace.assert_received(7, 600_000_000);
+}
+
+#[test]
+fn test_bug_827_remaining_equal_row_is_not_paid_again() {
+    let workspace = Workspace::create();
+    let (_devnet, [a, b, _]) = (workspace.start_devnet(), create_machines(&workspace));
+    let added_row = "1,7,1500000000,bonus";
+    a.assert_pay(LARGE_ROW, "", 1, "1 rejected;");
+    fund_sender(&workspace);
+    a.assert_pay(&format!("{added_row} {LARGE_ROW}"), "", 1, "1 settled, 1 rejected;");
+    assert_eq!(a.read_statuses(), ["bonus=settled", "salary=rejected"]);
+    for from in [3, 4] {
+        workspace.run_command(&format!("transfer --from {from} --to 1 --amount 900000000"));
+    }
+    for option in ["--retry-rejected", ""] {
+        b.assert_pay(added_row, option, 3, "1 unknown;");
+    }
+    a.assert_pay(added_row, "", 3, "no longer has 1 of");
+    workspace.assert_received(7, 1_500_000_000);
+}
+
+#[test]
+fn test_bug_828_rebuilt_journal_does_not_guess_the_labels_of_equal_rows() {
+    let workspace = Workspace::create();
+    let (_devnet, [a, b, _]) = (workspace.start_devnet(), create_machines(&workspace));
+    let format_rows = |labels| format!("1,8,10,first {}", format_equal_rows(labels));
+    a.assert_pay("1,8,10,first", "", 0, "1 settled;");
+    a.assert_pay(&format_rows("B"), "", 0, "2 settled;");
+    a.assert_pay(&format_rows("BA"), "", 1, "2 settled, 1 rejected;");
+    b.assert_pay("1,8,10,first", "", 0, "1 settled;");
+    b.assert_pay(&format_rows("BA"), "", 3, "1 settled, 2 unknown;");
+    b.assert_pay(&format!("{} 1,7,5,B", format_rows("A")), "", 3, "may have removed a paid row");
+    workspace.assert_received(7, 600_000_000);
+}
+
+#[test]
+fn test_bug_830_replaced_row_is_unknown() {
+    let workspace = Workspace::create();
+    let (_devnet, [a, b, _]) = (workspace.start_devnet(), create_machines(&workspace));
+    a.assert_pay(LARGE_ROW, "", 1, "1 rejected;");
+    a.assert_pay("1,7,950,salary", "", 0, "1 settled;");
+    fund_sender(&workspace);
+    for option in ["", "--cancel", "--retry-rejected"] {
+        b.assert_pay(LARGE_ROW, option, 3, "Run the latest version");
+        assert!(workspace.read_file("b/rows.csv.result.csv").contains("salary,unknown,replaced,"));
+    }
+    workspace.assert_received(7, 950);
 }
 
 #[test]
@@ -368,12 +445,8 @@ fn test_bug_209_equal_rows_of_a_version_1_journal_keep_their_statuses() {
     let (devnet, [a, ..]) = (workspace.start_devnet(), create_machines(&workspace));
     let rows = ["A", "B"].map(|label| (1u32, 500u32, 5u64, label, [0u8; 176], None::<u64>));
     let (rejected, settled) = ((0u64, 1u8, 1u64, 0u32, "insufficient_funds"), (1u64, 0u8, 1u64, 1u32));
-    let frames = [encode(&(0u8, &rows[..])), encode(&(1u8, 2u32, rejected, settled))]
-        .map(|entry| [encode(&(entry.len() as u32, crc32fast::hash(&entry))), entry].concat())
-        .concat();
-    let (chain_id, length) = (devnet.get_genesis().compute_chain_id(), 60 + frames.len() as u64);
-    let header = encode(&(*b"QLEDGERP", 1u32, chain_id, length, !length));
-    fs::write(workspace.get_path("journal"), [header, frames].concat()).unwrap();
+    let entries = [encode(&(0u8, &rows[..])), encode(&(1u8, 2u32, rejected, settled))];
+    fs::write(workspace.get_path("journal"), encode_journal(&devnet, 1, &entries)).unwrap();
     for option in ["", "--retry-rejected"] {
         a.assert_pay("1,500,5,A 1,500,5,B", &format!("--journal journal {option}"), 1, "1 settled, 1 rejected;");
         assert_eq!(a.read_statuses(), ["A=rejected", "B=settled"]);
@@ -415,4 +488,93 @@ fn test_bug_815_retry_waits_for_the_denial_of_a_slow_node() {
     let urls = (0..3).map(|index| devnet.get_layout().get_api_url(index).unwrap()).chain([slow_node.url.clone()]);
     let nodes: String = urls.map(|url| format!(" --node {url}")).collect();
     a.assert_pay(LARGE_ROW, &format!("--retry-rejected{nodes}"), 0, "1 settled;");
+}
+
+#[test]
+fn test_bug_833_rerun_of_a_settled_batch_sends_the_missing_markers() {
+    let workspace = Workspace::create();
+    let (devnet, [a, b, _]) = (workspace.start_devnet(), create_machines(&workspace));
+    // Account 2 has no marker, like the 17th sender of 04284e4.
+    let row_ids = [(1, 8, 10, 0), (2, 7, 700, 0)];
+    pay_as_earlier_release(&workspace, &devnet, &row_ids, &[]);
+    a.assert_pay("1,8,10, 2,7,700,", "", 0, "2 settled;");
+    b.assert_pay("2,7,750,", "", 3, "already used");
+    workspace.assert_received(7, 700);
+}
+
+#[test]
+fn test_bug_832_retry_of_a_row_without_a_recorded_version_is_refused_after_its_correction() {
+    let workspace = Workspace::create();
+    let (devnet, [a, b, _]) = (workspace.start_devnet(), create_machines(&workspace));
+    pay_as_earlier_release(&workspace, &devnet, &[(1, 8, 10, 0)], &[(1, 7, LARGE_AMOUNT, 0)]);
+    b.assert_pay("1,8,10,", "", 0, "1 settled;");
+    b.assert_pay("1,8,10, 1,7,950,salary", "", 0, "2 settled;");
+    fund_sender(&workspace);
+    for option in ["", "--retry-rejected", "--cancel"] {
+        a.assert_pay(&format!("1,8,10, {LARGE_ROW}"), option, 3, "has added or corrected rows");
+        assert_eq!(a.read_statuses()[1], "salary=unknown");
+    }
+    workspace.assert_received(7, 950);
+}
+
+/// Pays `first_rows`, has `added_rows` rejected, and writes the journal that 04284e4 leaves on machine a.
+fn pay_as_earlier_release(
+    workspace: &Workspace,
+    devnet: &Devnet,
+    first_rows: &[(u32, u32, u64, u32)],
+    added_rows: &[(u32, u32, u64, u32)],
+) {
+    let (digest, mut entries) = (compute_file_digest(first_rows), vec![encode(&(2u8, "january"))]);
+    send_marker(devnet, derive_marker_reference(), digest);
+    for (index, row_id @ (from, to, amount, _)) in first_rows.iter().chain(added_rows).copied().enumerate() {
+        let reference = Hash::from_value(HashTag::RowReference, &("january", row_id, 0u32)).into();
+        let height = send_payment(devnet, Payment::new(from, reference, Action::Transfer { to, amount })).height;
+        let resolution = if index < first_rows.len() {
+            encode(&(0u8, height, 0u32))
+        } else {
+            encode(&(1u8, height, 0u32, "insufficient_funds"))
+        };
+        entries.push(encode(&(3u8, 1u32, row_id, 0u32, None::<u64>, None::<u64>)));
+        entries.push([encode(&(4u8, 1u32, index)), resolution, encode(&None::<u8>)].concat());
+        if index + 1 == first_rows.len() {
+            entries.extend([encode(&(5u8, digest, vec![1u32])), encode(&6u8)]);
+        }
+    }
+    fs::write(workspace.get_path("a/rows.csv.pay-journal"), encode_journal(devnet, 2, &entries)).unwrap();
+}
+
+fn encode_journal(devnet: &Devnet, version: u32, entries: &[Vec<u8>]) -> Vec<u8> {
+    let encode_frame =
+        |entry: &Vec<u8>| [encode(&(entry.len() as u32, crc32fast::hash(entry))), entry.clone()].concat();
+    let frames = Vec::from_iter(entries.iter().flat_map(encode_frame));
+    let (chain_id, length) = (devnet.get_genesis().compute_chain_id(), 60 + frames.len() as u64);
+    [encode(&(*b"QLEDGERP", version, chain_id, length, !length)), frames].concat()
+}
+
+#[test]
+fn row_that_an_earlier_release_replaced_is_not_corrected_again() {
+    let workspace = Workspace::create();
+    let (devnet, [a, ..]) = (workspace.start_devnet(), create_machines(&workspace));
+    a.assert_pay(LARGE_ROW, "", 1, "1 rejected;");
+    // 04284e4 closes the row, but records no version.
+    send_marker(&devnet, derive_row_reference(7, LARGE_AMOUNT, 1), compute_file_digest(&[(1, 7, 950, 0)]));
+    a.assert_pay("1,7,960,salary", "", 3, "has already replaced");
+    workspace.assert_received(7, 0);
+}
+
+#[test]
+fn marker_between_a_rejection_and_the_fence_stops_the_next_generation() {
+    let workspace = Workspace::create();
+    let (devnet, [a, b, _]) = (workspace.start_devnet(), create_machines(&workspace));
+    // A copy that runs 04284e4 sends this marker if a node hides the rejection, and then signs generation 0 again.
+    send_transfer(&devnet, derive_row_reference(7, LARGE_AMOUNT, 0), 7, LARGE_AMOUNT);
+    send_marker(&devnet, derive_marker_reference(), compute_file_digest(&[(1, 7, LARGE_AMOUNT, 0)]));
+    fund_sender(&workspace);
+    a.assert_pay(LARGE_ROW, "--retry-rejected", 3, "did not see a rejection");
+    let fence = Reference::from(Hash::from_value(HashTag::BatchReference, &("january", 1u8)));
+    let receipt = send_payment(&devnet, Payment::new(1, fence, Action::Transfer { to: 7, amount: 1 }));
+    assert_eq!(receipt.kind, TransactionKind::Cancel);
+    b.assert_pay(LARGE_ROW, "", 1, "1 rejected;");
+    b.assert_pay("1,7,950,salary", "", 3, "did not see a rejection");
+    workspace.assert_received(7, 0);
 }

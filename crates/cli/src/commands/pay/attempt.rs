@@ -6,6 +6,7 @@ use qledger_schema::ReceiptView;
 use qledger_types::{Height, Transaction, TransactionId};
 
 use super::batch::{Order, RowId};
+use super::numbering::LabelDigest;
 
 const CANCELLED_REASON: &str = "cancelled";
 /// The reason of a removed row that a marker of this journal has closed.
@@ -51,11 +52,13 @@ pub struct Attempt {
     pub replaced_index: Option<usize>,
     pub resolution: Option<Resolution>,
     pub receipt_id: Option<TransactionId>,
+    /// `None` while the journal does not know for which of several equal rows it was signed.
+    pub label: Option<LabelDigest>,
 }
 
 impl Attempt {
     pub fn new(request: Request, replaced_index: Option<usize>) -> Self {
-        Self { request, replaced_index, resolution: None, receipt_id: None }
+        Self { request, replaced_index, resolution: None, receipt_id: None, label: None }
     }
 
     pub fn get_row(&self) -> RowId {
@@ -92,6 +95,10 @@ impl Attempt {
 
     pub fn is_replaced(&self) -> bool {
         matches!(&self.resolution, Some(Resolution::Rejected { reason, .. }) if reason == REPLACED_REASON)
+    }
+
+    pub fn is_settled(&self) -> bool {
+        matches!(self.resolution, Some(Resolution::Settled { .. }))
     }
 
     pub fn may_have_settled(&self) -> bool {

@@ -28,6 +28,13 @@ pub struct RowId {
     pub occurrence: u32,
 }
 
+impl RowId {
+    /// The id that all rows with the same three fields share.
+    pub fn get_group_id(self) -> Self {
+        Self { occurrence: 0, ..self }
+    }
+}
+
 impl From<&super::input::Payment> for RowId {
     fn from(payment: &super::input::Payment) -> Self {
         Self { from: payment.from, to: payment.to, amount: payment.amount, occurrence: 0 }

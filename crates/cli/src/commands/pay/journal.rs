@@ -4,7 +4,7 @@
 //! frame, then syncs the header's `committed_length`. Bytes beyond that length were never acted on and are
 //! overwritten. Damage below it is an error, because dropping a transaction that was sent would pay its row again.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{BufReader, Read};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
@@ -15,9 +15,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use qledger_types::{AccountId, Hash, TransactionId, encode};
 
 use super::attempt::{Attempt, Request, Resolution};
-use super::batch::{Order, Registration, RowId};
+use super::batch::{Order, Registration};
 use super::input::Payment;
-use super::numbering::RowLabel;
+use super::numbering::{LabelDigest, compute_label_digest};
 
 const MAGIC: [u8; 8] = *b"QLEDGERP";
 /// Version 1 has only the first two kinds of [`Entry`], and version 2 the first seven.
@@ -59,8 +59,8 @@ pub enum Entry {
     Marked(BTreeSet<AccountId>),
     /// The journal holds every row of the file whose markers have this `deadline_ms`.
     FileVersion(u64),
-    /// The latest label of each of these rows.
-    Labels(Vec<(RowId, RowLabel)>),
+    /// By attempt index.
+    Labels(Vec<(usize, LabelDigest)>),
 }
 
 pub struct Journal {
@@ -72,9 +72,8 @@ pub struct Journal {
     registration: Option<Registration>,
     marked_senders: BTreeSet<AccountId>,
     file_deadlines: BTreeSet<u64>,
-    labels: HashMap<RowId, RowLabel>,
-    /// By attempt index: the label of each body of version 1, also for the attempts that replace it.
-    version_1_labels: HashMap<usize, String>,
+    /// The number of attempts before the registration, which are those of the first file.
+    first_attempt_count: usize,
 }
 
 /// Whether a run may have sent a transaction from the journal at `path`. True for an unreadable, damaged or locked file.
@@ -88,7 +87,7 @@ pub fn may_hold_attempts(path: &Path) -> bool {
 
 impl Journal {
     fn new(file: File, chain_id: Hash, committed_length: u64) -> Self {
-        let (attempts, batch_id, registration, marked_senders, file_deadlines, labels, version_1_labels) =
+        let (attempts, batch_id, registration, marked_senders, file_deadlines, first_attempt_count) =
             Default::default();
         Self {
             file,
@@ -99,8 +98,7 @@ impl Journal {
             registration,
             marked_senders,
             file_deadlines,
-            labels,
-            version_1_labels,
+            first_attempt_count,
         }
     }
 
@@ -157,14 +155,12 @@ impl Journal {
                 for SignedRow { payment, transaction_bytes, replaced_index } in rows {
                     let request =
                         Request::Version1((&payment).into(), Box::new(zerocopy::transmute!(transaction_bytes)));
-                    self.version_1_labels.insert(self.attempts.len(), payment.reference);
-                    self.attempts.push(Attempt::new(request, replaced_index));
+                    let label = Some(compute_label_digest(&payment.reference));
+                    self.attempts.push(Attempt { label, ..Attempt::new(request, replaced_index) });
                 }
             }
             Entry::Ordered(orders) => {
                 for (order, replaced_index) in orders {
-                    let label = replaced_index.and_then(|index| self.version_1_labels.get(&index)).cloned();
-                    self.version_1_labels.extend(label.map(|label| (self.attempts.len(), label)));
                     self.attempts.push(Attempt::new(Request::Unique(order), replaced_index));
                 }
             }
@@ -179,12 +175,18 @@ impl Journal {
                 }
             }
             Entry::BatchId(batch_id) => self.batch_id = Some(batch_id),
-            Entry::Registration(registration) => self.registration = Some(registration),
+            Entry::Registration(registration) => {
+                (self.registration, self.first_attempt_count) = (Some(registration), self.attempts.len());
+            }
             Entry::Registered => {
                 self.marked_senders.extend(self.registration.iter().flat_map(Registration::get_senders))
             }
             Entry::Marked(senders) => self.marked_senders.extend(senders),
-            Entry::Labels(labels) => self.labels.extend(labels),
+            Entry::Labels(labels) => {
+                for (index, label) in labels {
+                    self.attempts.get_mut(index).with_context(|| format!("no attempt {index}"))?.label = Some(label);
+                }
+            }
             Entry::FileVersion(deadline_ms) => _ = self.file_deadlines.insert(deadline_ms),
         }
         Ok(())
@@ -230,12 +232,8 @@ impl Journal {
         self.file_deadlines.contains(&deadline_ms)
     }
 
-    pub fn get_labels(&self) -> &HashMap<RowId, RowLabel> {
-        &self.labels
-    }
-
-    pub fn get_version_1_labels(&self) -> &HashMap<usize, String> {
-        &self.version_1_labels
+    pub fn get_first_attempts(&self) -> &[Attempt] {
+        &self.attempts[..self.first_attempt_count]
     }
 
     pub fn get_attempts(&self) -> &[Attempt] {

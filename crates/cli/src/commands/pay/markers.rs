@@ -1,7 +1,6 @@
 //! Binds a batch id to its first file, for every sender, and records each later version of that file (K23).
 
 use std::collections::BTreeSet;
-use std::sync::atomic::Ordering;
 
 use anyhow::{Context, Result, bail, ensure};
 use qledger_client::{CheckOptions, Payment, TransactionOutcome};
@@ -9,8 +8,8 @@ use qledger_types::{AccountId, Height};
 
 use super::batch::{Registration, compute_file_deadline};
 use super::journal::Entry;
-use super::numbering::has_equal_rows_with_distinct_labels;
 use super::sender::Sender;
+use super::unique::LookupPurpose;
 use crate::sending::SenderKeys;
 
 const VERSIONS_PER_LOOKUP: u32 = 8;
@@ -40,23 +39,6 @@ impl Sender {
         let mut are_missing = outcomes.iter().map(Option::is_none);
         markers.retain(|_| are_missing.next() == Some(true));
         Ok(markers)
-    }
-
-    /// Learns how the batch numbers equal rows (K22). Returns the marker that a new batch must send to record that.
-    pub async fn find_label_marker(&self, registration: &Registration, has_marker: bool) -> Result<Option<Payment>> {
-        let has_labels = !self.journal.lock().get_labels().is_empty();
-        if (has_marker && has_labels) || !has_equal_rows_with_distinct_labels(&self.payment_rows) {
-            return Ok(None);
-        }
-        let marker = registration.build_version_marker(&self.batch_id, 0, registration.get_marker_deadline());
-        let markers = [Payment { unused_through: self.get_bound().await?, ..marker }];
-        if has_marker {
-            let is_found = self.client.find_results(&markers, &|_, _| None).await?[0].is_some();
-            self.has_label_marker.store(is_found, Ordering::Relaxed);
-            return Ok(None);
-        }
-        self.has_label_marker.store(true, Ordering::Relaxed);
-        Ok(Some(markers[0]))
     }
 
     /// `markers` are those of `senders` that the ledger lacks.
@@ -113,13 +95,10 @@ impl Sender {
     /// Consensus admits one file for each version number, and a run takes a number only if its journal holds every row
     /// of the previous version. So no edit is mistaken for an addition.
     pub async fn record_file_version(&self, registration: &Registration) -> Result<()> {
-        let (deadlines, marker) = self.fetch_file_versions(registration).await?;
-        if deadlines.contains(&marker.deadline_ms) {
+        let Some((deadlines, marker)) = self.find_next_version(registration, LookupPurpose::SignKnownBatch).await?
+        else {
             return Ok(());
-        }
-        if let Some(&latest_deadline_ms) = deadlines.last() {
-            ensure!(self.has_rows_of_version(latest_deadline_ms)?, OTHER_VERSION_MESSAGE);
-        }
+        };
         self.check_unrecorded_rows(registration, true).await?;
         let from = marker.id.from;
         let keys = SenderKeys::load_keys(&self.client, &self.arguments.key_paths, [from].into()).await;
@@ -132,8 +111,29 @@ impl Sender {
         }
     }
 
+    /// The result of [`Self::fetch_file_versions`], or `None` if this file is one of those versions. Fails if the journal
+    /// lacks a row of the latest one.
+    pub async fn find_next_version(
+        &self,
+        registration: &Registration,
+        purpose: LookupPurpose,
+    ) -> Result<Option<(Vec<u64>, Payment)>> {
+        let (deadlines, marker) = self.fetch_file_versions(registration, purpose).await?;
+        if deadlines.contains(&marker.deadline_ms) {
+            return Ok(None);
+        }
+        if let Some(&latest_deadline_ms) = deadlines.last() {
+            ensure!(self.has_rows_of_version(latest_deadline_ms)?, OTHER_VERSION_MESSAGE);
+        }
+        Ok(Some((deadlines, marker)))
+    }
+
     /// The `deadline_ms` of each later version's marker, in order, and the marker that makes this file the next one.
-    async fn fetch_file_versions(&self, registration: &Registration) -> Result<(Vec<u64>, Payment)> {
+    async fn fetch_file_versions(
+        &self,
+        registration: &Registration,
+        purpose: LookupPurpose,
+    ) -> Result<(Vec<u64>, Payment)> {
         let (unused_through, deadline_ms) = (self.get_bound().await?, compute_file_deadline(&self.rows));
         let build_marker = |version| Payment {
             unused_through,
@@ -143,7 +143,10 @@ impl Sender {
         let next_marker = 'search: loop {
             let first_version = u32::try_from(receipts.len())? + 1;
             let mut markers = Vec::from_iter((first_version..first_version + VERSIONS_PER_LOOKUP).map(build_marker));
-            let outcomes = self.client.check_payments(&mut markers, CheckOptions::ALWAYS_LOOK_UP).await?;
+            let outcomes = match purpose {
+                LookupPurpose::Report => self.client.find_results(&markers, &|_, _| None).await?,
+                _ => self.client.check_payments(&mut markers, CheckOptions::ALWAYS_LOOK_UP).await?,
+            };
             for (marker, outcome) in markers.into_iter().zip(outcomes) {
                 match outcome.as_ref().and_then(TransactionOutcome::get_receipt) {
                     Some(receipt) => receipts.push((receipt.height, receipt.id)),

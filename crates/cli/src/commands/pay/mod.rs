@@ -5,10 +5,12 @@ mod batch;
 mod generations;
 mod input;
 mod journal;
+mod labels;
 mod location;
 mod markers;
 mod matching;
 mod numbering;
+mod other_versions;
 mod replacement;
 mod report;
 mod sender;
@@ -25,14 +27,12 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use qledger_types::{AccountId, Height};
 
-use self::attempt::{Attempt, Resolution};
+use self::attempt::Attempt;
 use self::batch::parse_batch_id;
 pub use self::input::read_payments;
 use self::input::{PaymentRow, sum_amounts};
 use self::journal::{Journal, may_hold_attempts};
 use self::location::{find_journal, get_default_path, has_journal, link_journal};
-use self::matching::match_attempts;
-use self::numbering::pair_version_1_rows;
 use self::report::{ReportOptions, Status, has_version_1_results, prepare_result_file, write_results};
 use self::sender::Sender;
 use crate::connection::NetworkArguments;
@@ -169,11 +169,10 @@ fn check_lost_journal(journal_path: &Path, result_path: &Path) -> Result<()> {
 
 /// Returns the row count of each status.
 fn write_result_file(sender: &Sender, path: &Path, options: ReportOptions) -> Result<BTreeMap<Status, usize>> {
-    let (row_ids, journal) = (sender.list_row_ids(), sender.journal.lock());
-    let (mut matches, mut counts) = (match_attempts(&row_ids, journal.get_attempts())?, BTreeMap::new());
-    pair_version_1_rows(&sender.payment_rows, &mut matches, journal.get_version_1_labels());
+    let (pairing, mut counts) = (sender.pair_rows()?, BTreeMap::new());
+    let journal = sender.journal.lock();
     prepare_result_file(path)?.write_content(|writer| {
-        counts = write_results(writer, &sender.payment_rows, &matches, &journal, options)?;
+        counts = write_results(writer, &sender.payment_rows, &pairing, &journal, options)?;
         Ok(())
     })?;
     Ok(counts)
@@ -187,7 +186,11 @@ fn report_results(sender: &Sender, path: &Path, are_rejections_confirmed: bool) 
     print_line!("{}; see {}", summary.join(", "), path.display());
     if counts.contains_key(&Status::Unknown) {
         sender.stop_reason.get().iter().for_each(|reason| print_progress!("{reason}"));
-        print_progress!("Run the same command again to finish. It pays nobody twice.");
+        let is_finished = are_rejections_confirmed && sender.stop_reason.get().is_none();
+        match sender.pair_rows()?.uncertain_groups.pop_first().filter(|_| is_finished) {
+            Some((group_id, uncertainty)) => print_progress!("{}", uncertainty.describe_group(group_id)),
+            None => print_progress!("Run the same command again to finish. It pays nobody twice."),
+        }
         return Ok(UNKNOWN_OUTCOME_STATUS.into());
     }
     Ok(convert_to_exit_code(!counts.contains_key(&Status::Rejected)))
@@ -214,13 +217,10 @@ fn resolve_path(path: &Path) -> Result<PathBuf> {
 
 async fn send_payments(sender: &Arc<Sender>) -> Result<()> {
     let matches = sender.match_rows()?;
-    let is_settled = |index: &Option<usize>| {
-        index.is_some_and(|index| {
-            matches!(sender.journal.lock().get_attempts()[index].resolution, Some(Resolution::Settled { .. }))
-        })
-    };
-    // Without its markers, a copy of a batch from rule version 1 would be paid again.
-    let is_registered = sender.journal.lock().get_registration().1;
+    let is_settled =
+        |index: &Option<usize>| index.is_some_and(|index| sender.journal.lock().get_attempts()[index].is_settled());
+    // Without its markers, a copy of a batch from rule version 1 would be paid again, and so would an edited row.
+    let is_registered = sender.rows.iter().all(|row| sender.journal.lock().has_marker(row.from));
     if is_registered && matches.iter().all(is_settled) {
         sender.print_earlier_count();
         return sender.save_file_version();

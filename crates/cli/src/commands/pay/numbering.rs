@@ -1,131 +1,141 @@
-//! Gives each of several equal rows its occurrence, so that it keeps its own status when the file is re-sorted (K22).
+//! Pairs equal rows with their attempts (K22).
+//!
+//! The ledger has no labels, and row ids depend only on the number of equal rows. So only the journal that signed an
+//! attempt has its label, and a pairing that needs any other label is uncertain.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::mem::discriminant;
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use anyhow::Result;
 use qledger_types::{Hash, HashTag};
 
-use super::attempt::Attempt;
-use super::batch::{Order, RowId};
+use super::attempt::{Attempt, REPLACED_REASON};
+use super::batch::RowId;
 use super::input::PaymentRow;
+use super::matching::{list_removed_attempts, match_attempts};
+use super::other_versions::OtherVersions;
 
-/// What distinguished a row from equal ones in the latest run.
-#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct RowLabel {
-    digest: [u8; 8],
-    /// The number of equal rows on earlier lines.
-    position: u32,
+pub type LabelDigest = [u8; 8];
+
+pub fn compute_label_digest(label: &str) -> LabelDigest {
+    *Hash::from_value(HashTag::BatchContent, &label).0.first_chunk().expect("a digest has 32 bytes")
 }
 
-/// `None` for a row without a label.
-fn compute_label_digest(row: &PaymentRow) -> Option<[u8; 8]> {
-    let label = Some(&row.payment.reference).filter(|label| !label.is_empty())?;
-    Hash::from_value(HashTag::BatchContent, label).0.first_chunk().copied()
-}
-
-/// The indexes of the rows that have each id, without its occurrence.
-fn group_equal_rows(rows: &[PaymentRow]) -> HashMap<RowId, Vec<usize>> {
-    let mut groups = HashMap::<_, Vec<_>>::with_capacity(rows.len());
-    rows.iter().enumerate().for_each(|(index, row)| groups.entry((&row.payment).into()).or_default().push(index));
-    groups
-}
-
-/// `ids` are those of `rows`.
-pub fn list_labels(rows: &[PaymentRow], ids: &[RowId]) -> Vec<(RowId, RowLabel)> {
-    let positions = group_equal_rows(rows).into_values().flat_map(|indexes| indexes.into_iter().zip(0..));
-    let build_label = |(index, position): (usize, _)| {
-        Some((ids[index], RowLabel { digest: compute_label_digest(&rows[index])?, position }))
+/// Numbers equal rows by line.
+pub fn list_row_ids(rows: &[PaymentRow]) -> Vec<RowId> {
+    let mut counts = HashMap::<RowId, u32>::with_capacity(rows.len());
+    let build_id = |row: &PaymentRow| {
+        let group_id = RowId::from(&row.payment);
+        let count = counts.entry(group_id).or_default();
+        *count += 1;
+        RowId { occurrence: *count - 1, ..group_id }
     };
-    positions.filter_map(build_label).collect()
+    rows.iter().map(build_id).collect()
 }
 
-pub fn has_equal_rows_with_distinct_labels(rows: &[PaymentRow]) -> bool {
-    let mut labels = HashMap::new();
-    rows.iter().any(|PaymentRow { payment, .. }| {
-        *labels.entry(RowId::from(payment)).or_insert(&payment.reference) != &payment.reference
-    })
+/// Why every row of a group of equal rows is `unknown`, and is not retried.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Uncertainty {
+    /// A marker has closed one of them, and its correction may have settled.
+    Replaced,
+    Ambiguous {
+        settled_count: usize,
+    },
 }
 
-/// Whether one of `orders` is for a row that a copy with other labels would give a lower, removed occurrence.
-pub fn skips_occurrence(rows: &[RowId], orders: &[Order]) -> bool {
-    let mut counts = HashMap::<_, u32>::new();
-    rows.iter().for_each(|row| *counts.entry(RowId { occurrence: 0, ..*row }).or_default() += 1);
-    let get_count = |row| counts.get(&RowId { occurrence: 0, ..row }).copied().unwrap_or(0);
-    orders.iter().any(|order| order.row.occurrence >= get_count(order.row))
+impl Uncertainty {
+    pub fn get_reason(self) -> &'static str {
+        if self == Self::Replaced { REPLACED_REASON } else { "ambiguous" }
+    }
+
+    pub fn describe_group(self, RowId { from, to, amount, .. }: RowId) -> String {
+        let fields = format!("from {from}, to {to}, amount {amount}");
+        match self {
+            Self::Replaced => format!(
+                "this row was replaced by a corrected file, whose row may have settled: {fields}. Run the latest version \
+                 of the file"
+            ),
+            Self::Ambiguous { settled_count } => format!(
+                "{settled_count} of the batch's equal rows settled, and this journal cannot pair them with the file's \
+                 labels: {fields}. Run the latest version of the file with the journal and the labels that paid them"
+            ),
+        }
+    }
 }
 
-/// A row takes the occurrence that `labels` has for its label, and relabelled rows keep the order of their lines. Other
-/// rows are numbered in the order of their labels if `sorts_by_label`, and otherwise of their lines.
-pub fn list_row_ids(
-    rows: &[PaymentRow],
-    attempts: &[Attempt],
-    labels: &HashMap<RowId, RowLabel>,
-    sorts_by_label: bool,
-) -> Vec<RowId> {
-    // A later attempt of a row overwrites the one that it replaced.
-    let mut current_attempts = BTreeMap::new();
-    current_attempts.extend(attempts.iter().filter_map(|attempt| Some((attempt.get_order()?.row, attempt))));
-    let mut ids = Vec::from_iter(rows.iter().map(|row| RowId::from(&row.payment)));
-    for (id, mut indexes) in group_equal_rows(rows) {
-        let journaled = current_attempts.range(id..=RowId { occurrence: u32::MAX, ..id });
-        let count = journaled.clone().next_back().map_or(0, |(last, _)| last.occurrence + 1);
-        let rank_occurrence = |occurrence: &u32| match current_attempts.get(&RowId { occurrence: *occurrence, ..id }) {
-            Some(attempt) if attempt.may_have_settled() => 0,
-            Some(attempt) if attempt.is_replaced() => 2,
-            _ => 1,
+pub struct Pairing {
+    /// The index of each row's current attempt.
+    pub matches: Vec<Option<usize>>,
+    /// By [`RowId::get_group_id`].
+    pub uncertain_groups: BTreeMap<RowId, Uncertainty>,
+}
+
+/// `ids` is the result of [`list_row_ids`] for `rows`.
+pub fn pair_rows(rows: &[PaymentRow], ids: &[RowId], attempts: &[Attempt], other: &OtherVersions) -> Result<Pairing> {
+    let (mut matches, mut uncertain_groups) = (match_attempts(ids, attempts)?, BTreeMap::new());
+    let is_closed = |index: &usize| other.closed_indexes.contains(index);
+    let removed = list_removed_attempts(ids, attempts)?.into_iter().filter(|index| !is_closed(index));
+    let reduced_groups: HashSet<_> = removed.map(|index| attempts[index].get_row().get_group_id()).collect();
+    let mut groups = HashMap::<_, Vec<_>>::with_capacity(rows.len());
+    ids.iter().enumerate().for_each(|(index, id)| groups.entry(id.get_group_id()).or_default().push(index));
+    for (group_id, indexes) in groups {
+        let unpaired = pair_by_label(rows, &indexes, attempts, &mut matches);
+        let get_label = |index: usize| &rows[index].payment.reference;
+        // Distinguishes unpaid, pending and settled rows.
+        let get_state = |index: usize| {
+            let attempt = matches[index].map(|index| &attempts[index]).filter(|attempt| attempt.may_have_settled())?;
+            Some(attempt.resolution.as_ref().map(discriminant))
         };
-        // A new occurrence is taken only when no journaled one is left, so a changed label is never a new payment.
-        let mut occurrences = Vec::from_iter(0..count);
-        occurrences.sort_by_key(rank_occurrence);
-        let mut occurrences_by_label = HashMap::<_, Vec<_>>::new();
-        for &occurrence in occurrences.iter().rev() {
-            if let Some(label) = labels.get(&RowId { occurrence, ..id }) {
-                occurrences_by_label.entry(label.digest).or_default().push(occurrence);
-            }
+        let is_interchangeable = if reduced_groups.contains(&group_id) {
+            // The edit may have removed a paid row instead of the unpaid one.
+            indexes.iter().all(|&index| get_label(index).is_empty())
+        } else {
+            indexes.iter().all(|&index| get_label(index) == get_label(indexes[0]))
+                || indexes.iter().all(|&index| get_state(index) == get_state(indexes[0]))
+        };
+        let attempt_indexes = indexes.iter().filter_map(|&index| matches[index]);
+        let other_count = other.settled_counts.get(&group_id).copied().unwrap_or(0);
+        if attempt_indexes.clone().any(|index| is_closed(&index)) {
+            uncertain_groups.insert(group_id, Uncertainty::Replaced);
+        } else if other_count > 0
+            || (!is_interchangeable && unpaired.iter().any(|&index| attempts[index].may_have_settled()))
+        {
+            let settled_count = other_count + attempt_indexes.filter(|&index| attempts[index].is_settled()).count();
+            uncertain_groups.insert(group_id, Uncertainty::Ambiguous { settled_count });
         }
-        let mut taken = BTreeSet::new();
-        indexes.retain(|&index| {
-            let label = compute_label_digest(&rows[index]);
-            let Some(occurrence) = label.and_then(|label| occurrences_by_label.get_mut(&label)?.pop()) else {
-                return true;
-            };
-            ids[index].occurrence = occurrence;
-            taken.insert(occurrence);
-            false
-        });
-        let remaining = occurrences.into_iter().filter(|occurrence| !taken.contains(occurrence)).chain(count..);
-        let mut remaining = Vec::from_iter(remaining.take(indexes.len()));
-        let get_position = |occurrence| labels.get(&RowId { occurrence, ..id }).map(|label| label.position);
-        remaining.sort_by_key(|&occurrence| (get_position(occurrence).unwrap_or(u32::MAX), occurrence));
-        if sorts_by_label && remaining.iter().all(|&occurrence| get_position(occurrence).is_none()) {
-            indexes.sort_by_key(|index| &rows[*index].payment.reference);
-        }
-        indexes.into_iter().zip(remaining).for_each(|(index, occurrence)| ids[index].occurrence = occurrence);
     }
-    ids
+    Ok(Pairing { matches, uncertain_groups })
 }
 
-/// Bodies of version 1 have no occurrence, so `matches` pairs them with equal rows by line. Pairs them by label instead.
-pub fn pair_version_1_rows(
+/// Permutes the `matches` of the equal rows at `indexes`. Returns the attempts that it paired by line instead.
+fn pair_by_label(
     rows: &[PaymentRow],
+    indexes: &[usize],
+    attempts: &[Attempt],
     matches: &mut [Option<usize>],
-    labels_by_attempt: &HashMap<usize, String>,
-) {
-    if labels_by_attempt.is_empty() {
-        return;
+) -> Vec<usize> {
+    let has_own_label = |&index: &usize| {
+        let label = compute_label_digest(&rows[index].payment.reference);
+        matches[index].is_none_or(|attempt_index| attempts[attempt_index].label == Some(label))
+    };
+    // Rows with one label keep the order of their occurrences, as in a copy without the journal.
+    if indexes.iter().all(has_own_label) {
+        return Vec::new();
     }
-    for mut indexes in group_equal_rows(rows).into_values() {
-        let mut remaining = Vec::from_iter(indexes.iter().map(|index| matches[*index]));
-        let (mut attempts_by_label, mut taken) = (HashMap::<_, Vec<_>>::new(), BTreeSet::new());
-        for &attempt_index in remaining.iter().rev().flatten() {
-            attempts_by_label.entry(labels_by_attempt.get(&attempt_index)).or_default().push(attempt_index);
-        }
-        indexes.retain(|&index| {
-            matches[index] = attempts_by_label.get_mut(&Some(&rows[index].payment.reference)).and_then(Vec::pop);
-            taken.extend(matches[index]);
-            matches[index].is_none()
+    let mut rows_by_label = HashMap::<_, Vec<_>>::new();
+    for &index in indexes.iter().rev() {
+        rows_by_label.entry(compute_label_digest(&rows[index].payment.reference)).or_default().push(index);
+    }
+    let mut unpaired = Vec::from_iter(indexes.iter().filter_map(|&index| matches[index].take()));
+    for may_have_settled in [true, false] {
+        unpaired.retain(|&attempt_index| {
+            let attempt = &attempts[attempt_index];
+            let label = attempt.label.filter(|_| attempt.may_have_settled() == may_have_settled);
+            let index = label.and_then(|label| rows_by_label.get_mut(&label)?.pop());
+            index.inspect(|&index| matches[index] = Some(attempt_index)).is_none()
         });
-        remaining.retain(|attempt_index| attempt_index.is_none_or(|index| !taken.contains(&index)));
-        indexes.into_iter().zip(remaining).for_each(|(index, attempt_index)| matches[index] = attempt_index);
     }
+    let mut remaining = unpaired.iter().copied();
+    indexes.iter().for_each(|&index| matches[index] = matches[index].or_else(|| remaining.next()));
+    unpaired
 }

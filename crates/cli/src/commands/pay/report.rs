@@ -10,8 +10,10 @@ use qledger_types::{AccountId, Height};
 use serde::Serialize;
 
 use super::attempt::Resolution;
+use super::batch::RowId;
 use super::input::{Payment, PaymentRow};
 use super::journal::Journal;
+use super::numbering::Pairing;
 use crate::output_file::{OutputFile, has_csv_header};
 use crate::table::escape_formulas;
 
@@ -63,20 +65,21 @@ pub struct ReportOptions {
 pub fn write_results(
     output: &mut dyn Write,
     rows: &[PaymentRow],
-    matches: &[Option<usize>],
+    pairing: &Pairing,
     journal: &Journal,
     options: ReportOptions,
 ) -> Result<BTreeMap<Status, usize>> {
     let (mut writer, mut counts) = (csv::Writer::from_writer(output), BTreeMap::new());
-    for (PaymentRow { line, payment }, attempt_index) in rows.iter().zip(matches) {
-        let attempt = attempt_index.map(|index| &journal.get_attempts()[index]);
+    for (PaymentRow { line, payment }, attempt_index) in rows.iter().zip(&pairing.matches) {
+        let uncertainty = pairing.uncertain_groups.get(&RowId::from(payment));
+        let attempt = attempt_index.filter(|_| uncertainty.is_none()).map(|index| &journal.get_attempts()[index]);
         let (status, position, reason) = match attempt.and_then(|attempt| attempt.resolution.as_ref()) {
             Some(Resolution::Settled { height, index }) => (Status::Settled, Some((*height, *index)), None),
             Some(Resolution::Rejected { height, index, reason }) if options.are_rejections_confirmed => {
                 (Status::Rejected, Some((*height, *index)), Some(reason.as_str()))
             }
             // Another copy may have paid a row that this one has not sent, or whose transaction has expired.
-            _ => (Status::Unknown, None, None),
+            _ => (Status::Unknown, None, uncertainty.map(|uncertainty| uncertainty.get_reason())),
         };
         *counts.entry(status).or_default() += 1;
         // The ids of an unpaid attempt say nothing about a row whose status is unknown.

@@ -1,6 +1,5 @@
 //! The state of one run.
 
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -17,7 +16,8 @@ use super::input::PaymentRow;
 use super::journal::{Entry, Journal};
 use super::location::SenderRecord;
 use super::matching::match_attempts;
-use super::numbering::{list_labels, list_row_ids};
+use super::numbering::{Pairing, list_row_ids, pair_rows};
+use super::other_versions::OtherVersions;
 use crate::output::{print_line, print_progress};
 
 pub const CHUNK_SIZE: usize = 4096;
@@ -30,10 +30,10 @@ pub struct Sender {
     pub arguments: Arguments,
     pub batch_id: String,
     pub payment_rows: Vec<PaymentRow>,
-    /// The ids of `payment_rows`. Only [`Self::list_row_ids`] says which of several equal rows has which.
+    /// The ids of `payment_rows`. Only [`Self::pair_rows`] says which of several equal rows has which.
     pub rows: Vec<RowId>,
-    /// Whether the ledger says that equal rows are numbered in the order of their labels. Earlier releases used their lines.
-    pub has_label_marker: AtomicBool,
+    /// The result of the latest [`Self::fetch_other_versions`].
+    pub other_versions: Mutex<OtherVersions>,
     pub journal: Mutex<Journal>,
     /// The result of [`Self::get_bound`].
     pub bound: tokio::sync::OnceCell<Option<Height>>,
@@ -51,8 +51,8 @@ impl Sender {
         payment_rows: Vec<PaymentRow>,
         journal: Journal,
     ) -> Self {
-        let rows = list_row_ids(&payment_rows, journal.get_attempts(), journal.get_labels(), false);
-        let (has_label_marker, bound, concurrent_registration, stop_reason) = Default::default();
+        let rows = list_row_ids(&payment_rows);
+        let (other_versions, bound, concurrent_registration, stop_reason) = Default::default();
         let journal = journal.into();
         Self {
             client,
@@ -60,7 +60,7 @@ impl Sender {
             batch_id,
             payment_rows,
             rows,
-            has_label_marker,
+            other_versions,
             journal,
             bound,
             concurrent_registration,
@@ -68,11 +68,8 @@ impl Sender {
         }
     }
 
-    /// The id of each of `payment_rows`.
-    pub fn list_row_ids(&self) -> Vec<RowId> {
-        let journal = self.journal.lock();
-        let sorts_by_label = !journal.get_labels().is_empty() || self.has_label_marker.load(Ordering::Relaxed);
-        list_row_ids(&self.payment_rows, journal.get_attempts(), journal.get_labels(), sorts_by_label)
+    pub fn pair_rows(&self) -> Result<Pairing> {
+        pair_rows(&self.payment_rows, &self.rows, self.journal.lock().get_attempts(), &self.other_versions.lock())
     }
 
     /// The batch's bound (K16), from `--created-at` and `--unused-through`. Fails under rule version 1.
@@ -154,11 +151,7 @@ impl Sender {
     /// Records on this machine that the file is a version of the batch. The journal must hold all its rows.
     pub fn save_file_version(&self) -> Result<()> {
         self.build_sender_record()?.save_senders()?;
-        let mut labels = list_labels(&self.payment_rows, &self.list_row_ids());
-        labels.retain(|(id, label)| self.journal.lock().get_labels().get(id) != Some(label));
-        if !labels.is_empty() {
-            self.append_entry(Entry::Labels(labels))?;
-        }
+        self.save_labels(|_| false)?;
         let deadline_ms = compute_file_deadline(&self.rows);
         if !self.journal.lock().has_file_version(deadline_ms) {
             self.append_entry(Entry::FileVersion(deadline_ms))?;

@@ -11,9 +11,7 @@ use super::attempt::Attempt;
 use super::batch::{MAX_GENERATIONS, Order, RowId, build_alias_search};
 use super::journal::Entry;
 use super::matching::list_removed_attempts;
-use super::numbering::skips_occurrence;
 use super::sender::{CHUNK_SIZE, MAX_CONCURRENT_CHUNKS, Sender};
-use crate::output::print_progress;
 use crate::sending::{SenderKeys, mark_unknown};
 
 /// Each lookup goes to every listed node.
@@ -23,7 +21,7 @@ const MAX_CONCURRENT_LOOKUPS: usize = 4;
 pub type Candidate = (Order, Option<usize>);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum LookupPurpose {
+pub enum LookupPurpose {
     /// Neither the journal nor the ledger had a marker of the batch.
     SignNewBatch,
     SignKnownBatch,
@@ -35,13 +33,18 @@ impl Sender {
     pub async fn send_orders(self: &Arc<Self>) -> Result<()> {
         let (stored, is_registered) = self.journal.lock().get_registration();
         let (registration, has_version_1_rows) = self.build_registration();
-        let (bound, start_height) = (self.get_bound().await?, self.client.get_verified_height());
+        let bound = self.get_bound().await?;
+        // A lagging node's height would make an earlier run's cancel count as one of this run.
+        let start_height = if self.arguments.cancel {
+            mark_unknown(self.client.get_linearizable_height().await.map_err(anyhow::Error::from))?
+        } else {
+            0
+        };
         let mut unmarked_senders = BTreeSet::from_iter(self.rows.iter().map(|row| row.from));
         unmarked_senders.extend(registration.get_senders());
         unmarked_senders.retain(|from| !self.journal.lock().has_marker(*from));
-        let mut markers = mark_unknown(self.find_missing_markers(&registration, &unmarked_senders, bound).await)?;
+        let markers = mark_unknown(self.find_missing_markers(&registration, &unmarked_senders, bound).await)?;
         let has_marker = is_registered || markers.len() < unmarked_senders.len();
-        markers.extend(mark_unknown(self.find_label_marker(&registration, has_marker).await)?);
         let is_known_batch = has_marker || stored.is_some();
         let purpose = if is_known_batch { LookupPurpose::SignKnownBatch } else { LookupPurpose::SignNewBatch };
         let candidates = mark_unknown(self.find_new_orders(purpose).await)?;
@@ -64,7 +67,9 @@ impl Sender {
         let keys = Arc::new(mark_unknown(keys)?);
 
         let adds_rows = candidates.iter().any(|(_, index)| index.is_none());
-        if (adds_rows || skips_occurrence(&self.rows, &orders)) && !self.journal.lock().get_attempts().is_empty() {
+        let pays_added_row = !self.arguments.cancel && self.has_added_row(orders.iter().map(|order| order.row));
+        if (adds_rows || pays_added_row) && !self.journal.lock().get_attempts().is_empty() {
+            self.check_removed_rows()?;
             match stored {
                 Some(_) => self.record_file_version(&registration).await?,
                 None => self.close_removed_rows(&[]).await?,
@@ -77,6 +82,7 @@ impl Sender {
         }
         self.send_markers(&registration, unmarked_senders, &markers, &keys).await?;
         self.save_file_version()?;
+        self.label_pending_orders(&keys).await?;
         loop {
             let send_chunk = |sender: Arc<Self>, chunk| sender.decide_orders(Arc::clone(&keys), chunk);
             let orders = self.list_unresolved(Attempt::get_order);
@@ -94,10 +100,42 @@ impl Sender {
 
     /// Succeeds once the journal has every result that follows one of its rejections and was final before this call.
     pub async fn confirm_rejections(self: &Arc<Self>) -> Result<()> {
-        let is_rejected = |index: usize| self.journal.lock().get_attempts()[index].get_rejection_height().is_some();
-        if self.match_rows()?.into_iter().flatten().any(is_rejected) {
+        let get_rejected_row = |index: usize| {
+            let journal = self.journal.lock();
+            let attempt = &journal.get_attempts()[index];
+            attempt.get_rejection_height().map(|_| attempt.get_row())
+        };
+        let rejected_rows = Vec::from_iter(self.match_rows()?.into_iter().flatten().filter_map(get_rejected_row));
+        if !rejected_rows.is_empty() {
             self.client.get_linearizable_height().await?;
             self.find_new_orders(LookupPurpose::Report).await?;
+        }
+        if self.has_added_row(rejected_rows.into_iter()) {
+            self.find_next_version(&self.build_registration().0, LookupPurpose::Report).await?;
+        }
+        self.fetch_other_versions().await?;
+        self.save_labels(|_| false)
+    }
+
+    /// Whether the first file lacks one of `rows`. If an earlier release added that row, a correction has not closed it.
+    fn has_added_row(&self, mut rows: impl Iterator<Item = RowId>) -> bool {
+        let journal = self.journal.lock();
+        let first_rows: HashSet<_> = journal.get_first_attempts().iter().map(Attempt::get_row).collect();
+        !first_rows.is_empty() && rows.any(|row| !first_rows.contains(&row))
+    }
+
+    /// Fails if a row that the file no longer has may be the paid one of several equal rows.
+    fn check_removed_rows(&self) -> Result<()> {
+        let uncertain_groups = self.pair_rows()?.uncertain_groups;
+        let journal = self.journal.lock();
+        for index in list_removed_attempts(&self.rows, journal.get_attempts())? {
+            let group_id = journal.get_attempts()[index].get_row().get_group_id();
+            if let Some(uncertainty) = uncertain_groups.get(&group_id) {
+                bail!(
+                    "the edit may have removed a paid row, so nothing was sent: {}",
+                    uncertainty.describe_group(group_id)
+                );
+            }
         }
         Ok(())
     }
@@ -108,18 +146,9 @@ impl Sender {
     }
 
     /// The next order of each row that is not paid or pending. Another copy may have sent it, also for a rejected row.
-    fn list_candidates(&self, purpose: LookupPurpose, unused_through: Option<Height>) -> Result<Vec<Candidate>> {
-        let mut rows = Vec::from_iter(self.rows.iter().copied().zip(self.match_rows()?));
+    fn list_candidates(&self, unused_through: Option<Height>) -> Result<Vec<Candidate>> {
+        let rows = Vec::from_iter(self.rows.iter().copied().zip(self.match_rows()?));
         let journal = self.journal.lock();
-        if purpose == LookupPurpose::Report {
-            // Of two equal rows, another copy may have paid the one that this file has removed.
-            let removed = list_removed_attempts(&self.rows, journal.get_attempts())?;
-            let remaining: HashSet<_> = self.rows.iter().map(|row| RowId { occurrence: 0, ..*row }).collect();
-            let removed = removed
-                .into_iter()
-                .filter_map(|index| Some((journal.get_attempts()[index].get_order()?.row, Some(index))));
-            rows.extend(removed.filter(|(row, _)| remaining.contains(&RowId { occurrence: 0, ..*row })));
-        }
         let build_candidate = |(row, index): (_, Option<usize>)| {
             let attempt = index.map(|index| &journal.get_attempts()[index]);
             let generation = attempt.map_or(0, Attempt::get_next_generation);
@@ -131,7 +160,7 @@ impl Sender {
 
     /// Journals the results that the ledger already has, and returns the next order of each unpaid row.
     async fn find_new_orders(self: &Arc<Self>, purpose: LookupPurpose) -> Result<Vec<Candidate>> {
-        let mut candidates = self.list_candidates(purpose, self.get_bound().await?)?;
+        let mut candidates = self.list_candidates(self.get_bound().await?)?;
         let (mut unused, failure) = (Vec::new(), OnceLock::new());
         while !candidates.is_empty() {
             let search_chunk = |sender: Arc<Self>, chunk| sender.adopt_results(chunk, purpose);
@@ -148,17 +177,21 @@ impl Sender {
     }
 
     /// Omits the rejected rows unless they are to be retried or cancelled, and those that a marker has closed.
+    /// A row of an uncertain group can be cancelled, but not retried.
     async fn select_payable(&self, mut candidates: Vec<Candidate>, start_height: Height) -> Result<Vec<Candidate>> {
         candidates.retain(|(_, index)| {
             let journal = self.journal.lock();
             self.needs_attempt(index.map(|index| &journal.get_attempts()[index]), start_height)
         });
-        let indexes = Vec::from_iter(candidates.iter().filter_map(|(_, index)| *index));
-        let closed = self.find_marker_deadlines(&indexes).await?;
-        if !closed.is_empty() {
-            print_progress!("{} rows were replaced by a corrected file, and are not retried", closed.len());
+        if candidates.is_empty() {
+            return Ok(candidates);
         }
-        candidates.retain(|(_, index)| index.is_none_or(|index| !closed.contains_key(&index)));
+        self.fetch_other_versions().await?;
+        let uncertain_groups = self.pair_rows()?.uncertain_groups;
+        candidates.retain(|(order, index)| {
+            let is_allowed = self.arguments.cancel || !uncertain_groups.contains_key(&order.row.get_group_id());
+            index.is_none_or(|index| is_allowed && !self.other_versions.lock().closed_indexes.contains(&index))
+        });
         if let Some((order, _)) = candidates.iter().find(|(order, _)| order.generation >= MAX_GENERATIONS - 1) {
             let RowId { from, to, amount, .. } = order.row;
             bail!(
