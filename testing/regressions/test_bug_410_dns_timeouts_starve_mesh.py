@@ -8,7 +8,6 @@ import pytest
 from cluster import Cluster
 from isolation import DnsServer, call_in_subprocess
 from polling import poll_until
-from regression import check_regression, mark_known_bug
 
 HEALTHY_STAKES, FAILED_VALIDATOR_COUNT = [6200, 2000, 1100, 700], 16
 PAUSE_S, MAX_RECOVERY_S = 8, 8
@@ -39,8 +38,6 @@ def measure_recoveries():
 
 
 @pytest.mark.extended("needs namespaces")
-@mark_known_bug(410)
 def test_bug_410_dns_timeouts_do_not_delay_healthy_validators():
     durations_s = call_in_subprocess(measure_recoveries, has_namespaces=True)
-    with check_regression():
-        assert max(durations_s) <= MAX_RECOVERY_S
+    assert max(durations_s) <= MAX_RECOVERY_S

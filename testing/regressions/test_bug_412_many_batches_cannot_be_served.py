@@ -7,11 +7,9 @@ import pytest
 from cluster import Cluster
 from mock_validators import FAULTY_INDEX, finalize_small_batches
 from polling import poll_until
-from regression import check_regression, mark_known_bug
 
 
 @pytest.mark.extended("takes over two minutes")
-@mark_known_bug(412)
 def test_bug_412_block_with_many_batches_is_served():
     with Cluster() as cluster:
         cluster.start_network()
@@ -22,5 +20,4 @@ def test_bug_412_block_with_many_batches_is_served():
         cluster.configure_nodes({"archive": True}, FAULTY_INDEX)
         cluster.start_nodes(FAULTY_INDEX)
         cluster.wait_for_blocks(FAULTY_INDEX, 1)
-        with check_regression():
-            assert poll_until(lambda: cluster.send_request(FAULTY_INDEX, path) == expected, 90)
+        assert poll_until(lambda: cluster.send_request(FAULTY_INDEX, path) == expected, 90)

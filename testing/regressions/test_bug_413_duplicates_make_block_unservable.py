@@ -7,13 +7,11 @@ import pytest
 from cluster import Cluster
 from mock_validators import FAULTY_INDEX, finalize_mock_batches, start_mock
 from polling import poll_until
-from regression import check_regression, mark_known_bug
 
 TRANSACTIONS_PER_BATCH, BATCH_COUNT, RECEIPT_COUNT = 4095, 60, 163_800
 
 
 @pytest.mark.extended("takes over two minutes")
-@mark_known_bug(413)
 def test_bug_413_block_with_duplicates_is_served():
     # The mock signs bodies of version 1 with references, which rule version 3 skips.
     with Cluster("--rule-version=2") as cluster:
@@ -36,5 +34,4 @@ def test_bug_413_block_with_duplicates_is_served():
                 and cluster.get_metric(FAULTY_INDEX, "missing_blocks") == 0
             )
 
-        with check_regression():
-            assert poll_until(has_all_blocks, 90)
+        assert poll_until(has_all_blocks, 90)

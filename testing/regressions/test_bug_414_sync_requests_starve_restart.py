@@ -6,13 +6,11 @@ from cluster import Cluster
 from devnet_process import find_program
 from mock_validators import FAULTY_INDEX, finalize_small_batches
 from polling import poll_until
-from regression import check_regression, mark_known_bug
 
 BATCH_COUNT = 65_536
 
 
 @pytest.mark.extended("takes over two minutes")
-@mark_known_bug(414)
 def test_bug_414_sync_requests_do_not_starve_a_restarted_validator():
     # With two implementations, the chain advances without the faulty and the stopped validator.
     with Cluster("--min-implementations=2") as cluster:
@@ -25,8 +23,7 @@ def test_bug_414_sync_requests_do_not_starve_a_restarted_validator():
         cluster.wait_for_blocks(0, 20)
         assert cluster.processes["requester"].poll() is None
         cluster.start_nodes(2)
-        with check_regression():
-            assert poll_until(
-                lambda: cluster.get_status(2, "state") == "live" and cluster.get_height(2) >= cluster.get_height(0) - 2,
-                60,
-            )
+        assert poll_until(
+            lambda: cluster.get_status(2, "state") == "live" and cluster.get_height(2) >= cluster.get_height(0) - 2,
+            60,
+        )

@@ -2,10 +2,8 @@
 
 from cluster import Cluster
 from cluster_operations import rotate_validator_key
-from regression import check_regression, mark_known_bug
 
 
-@mark_known_bug(806)
 def test_bug_806_validator_catches_up_from_rotated_peers():
     cluster = Cluster(interval_ms=500)
     # Outgoing connections have the source address 127.0.0.1.
@@ -18,5 +16,4 @@ def test_bug_806_validator_catches_up_from_rotated_peers():
             rotate_validator_key(cluster, index)
         cluster.kill_processes(2)
         cluster.start_nodes(3)
-        with check_regression():
-            assert cluster.poll_for_blocks(0, 3, 30), cluster.get_status(3, "problem")
+        assert cluster.poll_for_blocks(0, 3, 30), cluster.get_status(3, "problem")

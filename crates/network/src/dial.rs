@@ -2,11 +2,11 @@
 
 use std::collections::{HashMap, HashSet};
 use std::io;
-use std::net::{SocketAddr, ToSocketAddrs};
 use std::time::{Duration, Instant};
 
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use qledger_types::PublicKey;
-use tokio::net::TcpStream;
 use tokio::task::AbortHandle;
 
 use crate::error::{ConnectionError, run_with_timeout};
@@ -25,6 +25,8 @@ const MAX_PERSISTENT_BACKOFF: Duration = Duration::from_secs(3);
 const BACKOFF_PER_MISSING_VALIDATOR: Duration = Duration::from_millis(10);
 /// A shorter session counts as a failure, so a peer that closes each session cannot cause a busy loop.
 const MIN_STABLE_SESSION: Duration = Duration::from_secs(1);
+/// How long one address of a peer is tried before the next one is tried too.
+const FALLBACK_DELAY_MS: u64 = 1000;
 
 #[derive(Clone, PartialEq, Eq, Hash)]
 struct Target {
@@ -41,6 +43,8 @@ pub(crate) async fn supervise_dialers(context: Context) {
         let validators = validators.into_iter().map(|(key, address)| Target { key: Some(key), address });
         let seeds = shared.config.seeds.iter().map(|address| Target { key: None, address: address.clone() });
         let targets: HashSet<_> = validators.chain(seeds).collect();
+        let addresses: HashSet<_> = targets.iter().map(|target| target.address.as_str()).collect();
+        shared.resolver.retain_names(|name| addresses.contains(name));
         dialers.extract_if(|target, _| !targets.contains(target)).for_each(|(_, dialer)| dialer.abort());
         for target in targets {
             dialers
@@ -108,10 +112,13 @@ async fn maintain_session(context: Context, target: Target) {
 /// Sets `key` as soon as TLS has proved it.
 async fn dial_control(context: &Context, target: &Target, key: &mut Option<PublicKey>) -> Result<(), ConnectionError> {
     let shared = &context.shared;
-    let socket = connect_to_address(shared, &target.address).await?;
+    let (stream, peer) = authenticate_address(shared, &target.address, target.key).await.inspect_err(|error| {
+        if let ConnectionError::Key { actual, .. } = error {
+            shared.peers.write().record_unexpected_key(&target.address, *actual);
+        }
+    })?;
+    *key = Some(peer);
     let handshake = async {
-        let (stream, peer) = authenticate_listener(shared, socket, target.key).await?;
-        *key = Some(peer);
         {
             let mut peers = shared.peers.write();
             if target.key.is_none() {
@@ -124,9 +131,7 @@ async fn dial_control(context: &Context, target: &Target, key: &mut Option<Publi
         }
         negotiate_session(context, exchange_hellos(shared, (stream, peer), Purpose::Control).await?).await
     };
-    run_with_timeout("handshake", shared.get_handshake_timeout(), handshake)
-        .await
-        .inspect_err(|_| increase_counter(&shared.counters.failed_handshakes, 1))
+    run_handshake_step(shared, handshake).await
 }
 
 /// Retries until it succeeds. The monitor closes the session if that takes longer than the stall timeout.
@@ -135,7 +140,7 @@ pub(crate) async fn dial_bulk(shared: &Shared, session: &Session) -> Stream {
     let purpose = Purpose::Bulk { session_number: session.number };
     let mut failure_count = 0u32;
     loop {
-        match open_connection(shared, &address, session.peer, purpose).await {
+        match open_connection(shared, std::slice::from_ref(&address), session.peer, purpose).await {
             Ok(connection) => return connection.stream,
             Err(error) => tracing::debug!(address, "cannot open the bulk connection: {error}"),
         }
@@ -144,35 +149,52 @@ pub(crate) async fn dial_bulk(shared: &Shared, session: &Session) -> Stream {
     }
 }
 
-/// Opens a bulk or request connection.
+/// Opens a bulk or request connection, at the first of `addresses` that proves the key `peer` (N25).
 pub(crate) async fn open_connection(
     shared: &Shared,
-    address: &str,
+    addresses: &[String],
     peer: PublicKey,
     purpose: Purpose,
 ) -> Result<Connection, ConnectionError> {
-    let socket = connect_to_address(shared, address).await?;
-    let handshake =
-        async { exchange_hellos(shared, authenticate_listener(shared, socket, Some(peer)).await?, purpose).await };
-    run_with_timeout("handshake", shared.get_handshake_timeout(), handshake)
+    let (mut addresses, mut attempts, mut first_error) = (addresses.iter(), FuturesUnordered::new(), None);
+    let authenticated = loop {
+        attempts.extend(addresses.next().map(|address| authenticate_address(shared, address, Some(peer))));
+        match tokio::time::timeout(shared.extend_timeout(FALLBACK_DELAY_MS), attempts.next()).await {
+            Ok(Some(Ok(authenticated))) => break authenticated,
+            Ok(Some(Err(error))) => first_error = first_error.or(Some(error)),
+            Ok(None) => return Err(first_error.unwrap_or(io::Error::from(io::ErrorKind::AddrNotAvailable).into())),
+            Err(_) => {}
+        }
+    };
+    drop(attempts);
+    run_handshake_step(shared, exchange_hellos(shared, authenticated, purpose)).await
+}
+
+/// Runs TLS with each host that `address` resolves to, until one proves `expected_key`.
+async fn authenticate_address(
+    shared: &Shared,
+    address: &str,
+    expected_key: Option<PublicKey>,
+) -> Result<(Stream, PublicKey), ConnectionError> {
+    let (mut hosts, mut handshake_error) = (shared.resolver.resolve_address(address).await?, None);
+    loop {
+        let (socket, host) = match connect_to_any(&hosts, get_backoff_cap(shared)).await {
+            Ok(connected) => connected,
+            Err(error) => return Err(handshake_error.unwrap_or(error.into())),
+        };
+        match run_handshake_step(shared, authenticate_listener(shared, socket, expected_key)).await {
+            Ok(authenticated) => return Ok(authenticated),
+            Err(error) => handshake_error = Some(error),
+        }
+        hosts.retain(|other| *other != host);
+    }
+}
+
+async fn run_handshake_step<T>(
+    shared: &Shared,
+    step: impl Future<Output = Result<T, ConnectionError>>,
+) -> Result<T, ConnectionError> {
+    run_with_timeout("handshake", shared.get_handshake_timeout(), step)
         .await
         .inspect_err(|_| increase_counter(&shared.counters.failed_handshakes, 1))
-}
-
-async fn connect_to_address(shared: &Shared, address: &str) -> io::Result<TcpStream> {
-    connect_to_any(&resolve_address(shared, address).await?, get_backoff_cap(shared)).await
-}
-
-async fn resolve_address(shared: &Shared, address: &str) -> io::Result<Vec<SocketAddr>> {
-    if let Ok(address) = address.parse() {
-        return Ok(vec![address]);
-    }
-    let permit = shared.lookup_permits.clone().acquire_owned().await.map_err(io::Error::other)?;
-    let address = address.to_owned();
-    let look_up = move || {
-        // The lookup cannot be cancelled, so it holds the permit itself.
-        let _permit = permit;
-        address.to_socket_addrs().map(Iterator::collect)
-    };
-    tokio::task::spawn_blocking(look_up).await?
 }

@@ -16,6 +16,7 @@ mod permits;
 mod queue;
 mod rate_limit;
 mod request;
+mod resolver;
 mod semaphore_map;
 mod serve;
 mod session;

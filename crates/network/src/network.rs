@@ -9,20 +9,19 @@ use bytes::Bytes;
 use parking_lot::RwLock;
 use qledger_types::{MAX_MESSAGE_BYTES, PublicKey};
 use tokio::runtime::Handle;
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
 use crate::peers::PeerTable;
 use crate::permits::RequestPermits;
 use crate::request::RequestPool;
+use crate::resolver::Resolver;
 use crate::session::Session;
 use crate::tls::Tls;
 use crate::wire::MAX_RESPONSE_BYTES;
 use crate::{Channel, Config, Handler, PeerStatus, RateLimiter, RequestError, Role, StartError, Statistics};
 use crate::{accept, dial, monitor, request, socket};
 
-/// Each DNS lookup occupies a blocking thread.
-const MAX_CONCURRENT_LOOKUPS: usize = 4;
 /// Timeouts grow by this multiple of the recent scheduling lag above [`NORMAL_LAG_MS`].
 const LAG_MULTIPLIER: u64 = 8;
 const NORMAL_LAG_MS: u64 = 50;
@@ -46,7 +45,7 @@ pub(crate) struct Shared {
     pub request_pool: RequestPool,
     pub request_permits: RequestPermits,
     pub handshake_limiter: RateLimiter<IpAddr>,
-    pub lookup_permits: Arc<Semaphore>,
+    pub resolver: Resolver,
     /// The decaying maximum of the monitor's wakeup latency.
     pub lag_ms: AtomicU64,
     pub counters: Counters,
@@ -143,7 +142,7 @@ impl Network {
             request_pool: RequestPool::default(),
             request_permits: RequestPermits::new(&config.limits),
             handshake_limiter: RateLimiter::new(accept::HANDSHAKES_PER_SECOND, accept::HANDSHAKE_BURST_COUNT),
-            lookup_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_LOOKUPS)),
+            resolver: Resolver::default(),
             lag_ms: AtomicU64::new(0),
             counters: Counters::default(),
             shutdown: CancellationToken::new(),

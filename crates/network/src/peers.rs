@@ -22,6 +22,8 @@ pub(crate) struct PeerTable {
     observers: HashSet<PublicKey>,
     /// The key last seen at each seed address.
     pub seed_keys: BTreeMap<String, PublicKey>,
+    /// The key last seen at each validator address where it was not the registered one, as after a rotation.
+    unexpected_keys: BTreeMap<String, PublicKey>,
     /// A closed session stays here until its last event is delivered, so that its successor can wait for it.
     pub sessions: HashMap<PublicKey, Arc<Session>>,
     pub last_session_number: u64,
@@ -36,6 +38,7 @@ impl PeerTable {
             is_validator: false,
             observers: HashSet::new(),
             seed_keys: BTreeMap::new(),
+            unexpected_keys: BTreeMap::new(),
             sessions: HashMap::new(),
             last_session_number: 0,
         }
@@ -108,6 +111,7 @@ impl PeerTable {
 
     pub(crate) fn set_validators(&mut self, mut validators: HashMap<PublicKey, String>) {
         self.is_validator = validators.remove(&self.own_key).is_some();
+        self.unexpected_keys.retain(|address, _| validators.values().any(|other| other == address));
         self.validators = validators;
         self.update_sessions();
     }
@@ -129,18 +133,26 @@ impl PeerTable {
         }
     }
 
-    /// The address for a request connection: one that is known to work, else the configured or the announced one.
-    pub(crate) fn find_address(&self, key: &PublicKey) -> Option<String> {
+    /// Records that `key` answered at a validator's `address` instead of the registered key.
+    pub(crate) fn record_unexpected_key(&mut self, address: &str, key: PublicKey) {
+        self.unexpected_keys.insert(address.to_owned(), key);
+    }
+
+    /// The addresses for a request connection, the likeliest first (N25).
+    pub(crate) fn list_addresses(&self, key: &PublicKey) -> Vec<String> {
         let session = self.get_open_session(key);
-        let seed_address = || self.seed_keys.iter().find(|(_, seed_key)| *seed_key == key).map(|(address, _)| address);
-        match (session, self.validators.get(key).or_else(seed_address)) {
-            (Some(session), _) if session.is_dialer => Some(session.remote_address.to_string()),
-            (_, Some(address)) => Some(address.clone()),
-            (session, None) => session.map(|session| {
-                let mut address = session.remote_address;
-                address.set_port(session.hello.listen_port);
-                address.to_string()
-            }),
+        if let Some(session) = session.filter(|session| session.is_dialer) {
+            return vec![session.remote_address.to_string()];
         }
+        let answered = self.seed_keys.iter().chain(&self.unexpected_keys).filter(|(_, other)| *other == key);
+        let configured = self.validators.get(key).into_iter().chain(answered.map(|(address, _)| address));
+        let announced = session.map(|session| {
+            let mut address = session.remote_address;
+            address.set_port(session.hello.listen_port);
+            address.to_string()
+        });
+        let mut addresses: Vec<_> = configured.cloned().chain(announced).collect();
+        addresses.dedup();
+        addresses
     }
 }

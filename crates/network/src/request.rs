@@ -60,7 +60,10 @@ pub(crate) async fn send_request(
         ConnectionError::Timeout { timeout, .. } => RequestError::Timeout { timeout },
         error => RequestError::Connection(error.to_string()),
     };
-    let address = shared.peers.read().find_address(peer).ok_or(RequestError::UnknownPeer(*peer))?;
+    let addresses = shared.peers.read().list_addresses(peer);
+    if addresses.is_empty() {
+        return Err(RequestError::UnknownPeer(*peer));
+    }
     let pool = shared.request_pool.get_peer_pool(peer);
     let _permit = pool.permits.acquire().await;
     let frame = encode(request.as_ref());
@@ -70,7 +73,7 @@ pub(crate) async fn send_request(
         let is_pooled = pooled.is_some();
         let mut stream = match pooled {
             Some((_, stream)) => stream,
-            None => open_connection(shared, &address, *peer, Purpose::Request).await.map_err(convert_error)?.stream,
+            None => open_connection(shared, &addresses, *peer, Purpose::Request).await.map_err(convert_error)?.stream,
         };
         match exchange_request(shared, &mut stream, peer, &frame, max_response_bytes).await {
             Ok(response) => {

@@ -35,21 +35,24 @@ pub(crate) fn get_source(address: SocketAddr) -> IpAddr {
     }
 }
 
-/// Returns the first connection to any of `addresses`. Another attempt starts after each `attempt_interval`,
+/// Returns the first connection to any of `addresses`, and its address. Another attempt starts after each `attempt_interval`,
 /// because the kernel retransmits a lost SYN only after a second or more.
 ///
 /// No socket is bound before `connect`, so the kernel shares each ephemeral port among destinations.
-pub(crate) async fn connect_to_any(addresses: &[SocketAddr], attempt_interval: Duration) -> io::Result<TcpStream> {
+pub(crate) async fn connect_to_any(
+    addresses: &[SocketAddr],
+    attempt_interval: Duration,
+) -> io::Result<(TcpStream, SocketAddr)> {
     let mut attempts = JoinSet::new();
     let mut last_error = io::Error::from(io::ErrorKind::TimedOut);
     for (index, &address) in addresses.iter().cycle().take(addresses.len() + MAX_CONNECT_ATTEMPTS - 1).enumerate() {
         if index >= addresses.len() && attempts.is_empty() {
             break;
         }
-        attempts.spawn(TcpStream::connect(address));
+        attempts.spawn(async move { TcpStream::connect(address).await.map(|socket| (socket, address)) });
         if let Ok(Some(result)) = tokio::time::timeout(attempt_interval, attempts.join_next()).await {
             match result? {
-                Ok(socket) => return Ok(socket),
+                Ok(connected) => return Ok(connected),
                 Err(error) => last_error = error,
             }
         }

@@ -169,7 +169,7 @@ impl ThreadConfig {
     /// The pool sizes for a node that has `core_count` cores to itself.
     pub fn from_core_count(core_count: usize) -> Self {
         let limit = |maximum| core_count.clamp(1, maximum);
-        Self { io: limit(4), verification: limit(16), blocking: 14 + limit(4), sync: limit(2), executor: limit(8) }
+        Self { io: limit(4), verification: limit(16), blocking: 14 + limit(4), sync: 2, executor: limit(8) }
     }
 }
 

@@ -21,6 +21,10 @@ const LEASE_DURATION: Duration = Duration::from_secs(30);
 const RELEASE_INTERVAL: Duration = Duration::from_secs(5);
 /// Bounds the disk space that joiners can keep in use.
 const MAX_LEASES: usize = 2;
+/// Each batch costs the server a disk read, and the client a signature check.
+const MAX_LIST_BATCHES: u64 = 2048;
+/// A list ends after this time, so that a slow disk does not hold a sync thread.
+const BATCH_READ_TIMEOUT: Duration = Duration::from_millis(100);
 
 pub struct Server {
     ledger: Arc<Ledger>,
@@ -106,17 +110,18 @@ impl Server {
         Ok(payload.as_deref().map(wrap_payload))
     }
 
-    fn load_batches(&self, height: Height, mut hash: Hash, count: u64) -> Result<Vec<Arc<Batch>>, StorageError> {
-        let (mut batches, mut byte_count) = (Vec::new(), 0);
-        while (batches.len() as u64) < count
-            && let Some(batch) = self.ledger.load_finalized_batch(height, &hash)?
-        {
-            hash = batch.get_header().parent;
+    fn load_batches(&self, height: Height, hash: Hash, count: u64) -> Result<Vec<Arc<Batch>>, StorageError> {
+        let (mut batches, mut byte_count, start_time) = (Vec::new(), 0, Instant::now());
+        for batch in self.ledger.read_batch_chain(height, hash).take(count.min(MAX_LIST_BATCHES) as usize) {
+            let batch = batch?;
             byte_count += encode(&batch).len();
             if byte_count > MAX_LIST_BYTES {
                 break;
             }
             batches.push(batch);
+            if start_time.elapsed() >= BATCH_READ_TIMEOUT {
+                break;
+            }
         }
         Ok(batches)
     }

@@ -109,3 +109,24 @@ async fn a_pooled_connection_to_a_restarted_peer_is_replaced() {
     let server = Node::spawn(Config { listen_address: server.network.get_local_address(), ..build_config(1) });
     assert_eq!(spawn_request(&client, &server, 2).await.unwrap(), Ok(build_payload(2)));
 }
+
+#[tokio::test]
+async fn test_bug_806_request_reaches_a_new_key_at_the_address_of_its_former_key() {
+    let (client, server) = (Node::spawn(build_config(0)), Node::spawn(build_config(1)));
+    client.network.set_validators([(build_config(2).key.get_public_key(), server.get_entry().1)]);
+    let is_served = async || spawn_request(&client, &server, 5).await.unwrap() == Ok(build_payload(5));
+    qledger_test_support::poll_async("a response", TIMEOUT, is_served).await;
+}
+
+#[tokio::test]
+async fn test_bug_410_request_uses_the_inbound_session_if_the_registered_address_fails() {
+    let client = Node::spawn(build_config(0));
+    // It accepts connections and never answers.
+    let silent_listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    for address in [String::new(), silent_listener.local_addr().unwrap().to_string()] {
+        let server = Node::spawn(build_config(2 + usize::from(address.is_empty())));
+        client.network.set_validators([(server.key, address)]);
+        server.connect_to(&client).await;
+        assert_eq!(spawn_request(&client, &server, 5).await.unwrap(), Ok(build_payload(5)));
+    }
+}

@@ -54,10 +54,12 @@ impl SyncServer {
 
 fn run_worker(node: &Node, queue: &Mutex<FairQueue<Request>>, wakeups: Receiver<()>) {
     qledger_files::lower_thread_priority(NICE_VALUE);
-    let requests = wakeups.into_iter().filter_map(|()| queue.lock().pop_request());
-    for (peer, request) in requests.filter(|(_, request)| !request.reply.is_closed()) {
+    // After each request the worker polls again, because the wakeups of that peer's other requests may be used up.
+    let requests = wakeups.into_iter().flat_map(|()| std::iter::from_fn(|| queue.lock().pop_request()));
+    for (peer, request) in requests {
         let (server, start_time) = (node.sync_source.read().clone(), Instant::now());
         let response = server
+            .filter(|_| !request.reply.is_closed())
             .ok_or_else(|| "the node has no state yet".to_owned())
             .map(|server| node.interceptor.serve_request(peer, &request.bytes, &|bytes| server.serve_request(bytes)));
         queue.lock().charge_peer(peer, start_time.elapsed());

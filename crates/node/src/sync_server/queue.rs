@@ -1,6 +1,6 @@
 //! Shares the workers' time equally among the peers with requests (N23), by start-time fair queuing.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use qledger_types::PublicKey;
@@ -10,29 +10,33 @@ pub(super) struct FairQueue<Request> {
     requests: VecDeque<(PublicKey, Request)>,
     /// The time that a peer has used beyond the least of all queued peers. An idle peer saves up no credit.
     debts: BTreeMap<PublicKey, Duration>,
+    /// A peer is charged only afterwards, so it gets one worker at a time.
+    active_peers: BTreeSet<PublicKey>,
 }
 
 impl<Request> FairQueue<Request> {
     pub fn new() -> Self {
-        Self { requests: VecDeque::new(), debts: BTreeMap::new() }
+        Self { requests: VecDeque::new(), debts: BTreeMap::new(), active_peers: BTreeSet::new() }
     }
 
     pub fn push_request(&mut self, peer: PublicKey, request: Request) {
         self.requests.push_back((peer, request));
     }
 
-    /// The oldest request of the peers with the least debt.
+    /// The oldest request of the peers with the least debt. That peer's other requests wait for [`Self::charge_peer`].
     pub fn pop_request(&mut self) -> Option<(PublicKey, Request)> {
-        let debts = self.requests.iter().map(|(peer, _)| self.debts.get(peer).copied().unwrap_or_default());
-        let (least_debt, index) = debts.zip(0..).min()?;
+        let eligible = self.requests.iter().zip(0..).filter(|((peer, _), _)| !self.active_peers.contains(peer));
+        let debts = eligible.map(|((peer, _), index)| (self.debts.get(peer).copied().unwrap_or_default(), index));
+        let (least_debt, index) = debts.min()?;
         self.debts.retain(|_, debt| {
             *debt = debt.saturating_sub(least_debt);
             !debt.is_zero()
         });
-        self.requests.remove(index)
+        self.requests.remove(index).inspect(|(peer, _)| _ = self.active_peers.insert(*peer))
     }
 
     pub fn charge_peer(&mut self, peer: PublicKey, duration: Duration) {
+        self.active_peers.remove(&peer);
         *self.debts.entry(peer).or_default() += duration;
     }
 }
@@ -54,6 +58,17 @@ mod tests {
             peer
         };
         (0..request_count).map(serve_request).collect()
+    }
+
+    #[test]
+    fn test_bug_414_peer_takes_one_worker_at_a_time() {
+        let (mut queue, flooder) = (FairQueue::new(), PublicKey([0; 32]));
+        (0..4).for_each(|index| queue.push_request(flooder, index));
+        assert_eq!([queue.pop_request(), queue.pop_request()], [Some((flooder, 0)), None]);
+        queue.push_request(JOINER, 9);
+        assert_eq!(queue.pop_request(), Some((JOINER, 9)));
+        queue.charge_peer(flooder, BLOCK_COST);
+        assert_eq!(queue.pop_request(), Some((flooder, 1)));
     }
 
     /// The joiner's earlier requests, which delayed nobody, do not count against it.

@@ -1,5 +1,6 @@
 //! The batch log's files: reading, recovering and writing them.
 
+use std::collections::{HashMap, HashSet};
 use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -86,21 +87,47 @@ pub fn read_batch(directory: &Path, location: BatchLocation, hash: &Hash) -> Res
     batch.filter(|batch| batch.compute_hash() == *hash).ok_or_else(|| file.build_damage_error(extent.offset))
 }
 
-/// Reads single groups of transactions, and keeps the last file, payload and group.
+/// A batch's address, and the index of a group in that batch.
+type GroupKey = (BatchAddress, usize);
+
+/// Reads single groups of transactions, and keeps the last file, payload and group. In any order of rows, it reads each
+/// large payload at most once and decodes each group at most twice.
 pub struct RowReader<'a> {
     directory: &'a Path,
     /// Whether the caller needs most rows of each batch, so that one read of the payload is cheaper.
     is_sequential: bool,
     file: Option<(u64, LogFile)>,
     payload: Option<(BatchAddress, Vec<u8>)>,
-    /// The address of the batch, and the index in it, of `group`.
-    group_key: Option<(BatchAddress, usize)>,
+    visited_batches: HashSet<BatchAddress>,
+    group_key: Option<GroupKey>,
     group: Vec<Transaction>,
+    /// The rows are kept from a group's second use. Earlier releases stored spans that alternate between batches.
+    visited_groups: HashMap<GroupKey, Option<Vec<Transaction>>>,
 }
 
 impl<'a> RowReader<'a> {
     pub fn new(directory: &'a Path, is_sequential: bool) -> Self {
-        Self { directory, is_sequential, file: None, payload: None, group_key: None, group: Vec::new() }
+        Self {
+            directory,
+            is_sequential,
+            file: None,
+            payload: None,
+            visited_batches: HashSet::new(),
+            group_key: None,
+            group: Vec::new(),
+            visited_groups: HashMap::new(),
+        }
+    }
+
+    fn read_group(&mut self, address: BatchAddress, row_index: usize) -> Result<&[Transaction]> {
+        let key = (address, row_index / GROUP_ROWS);
+        if self.group_key != Some(key) && self.visited_groups.get(&key).is_none_or(Option::is_none) {
+            self.group_key = None;
+            self.load_group(address, row_index)?;
+            self.group_key = Some(key);
+            self.visited_groups.entry(key).and_modify(|rows| *rows = Some(self.group.clone())).or_default();
+        }
+        Ok(self.visited_groups[&key].as_ref().unwrap_or(&self.group))
     }
 
     fn load_group(&mut self, address: BatchAddress, row_index: usize) -> Result<()> {
@@ -111,7 +138,8 @@ impl<'a> RowReader<'a> {
             _ => &self.file.insert((segment, open_segment(self.directory, BatchLocation { segment, extent })?)).1,
         };
         self.payload.take_if(|(other_address, _)| *other_address != address);
-        if self.payload.is_none() && (self.is_sequential || payload_length <= SMALL_PAYLOAD_BYTES) {
+        let is_first_use = self.visited_batches.insert(address);
+        if self.payload.is_none() && (self.is_sequential && is_first_use || payload_length <= SMALL_PAYLOAD_BYTES) {
             self.payload = Some((address, file.read_payload(extent)?));
         }
         let read_range = |range: Range<usize>| {
@@ -133,14 +161,10 @@ impl TransactionSource for RowReader<'_> {
         output: &mut Vec<Transaction>,
     ) -> DecodeResult<()> {
         while !rows.is_empty() {
-            let group_key = Some((address, rows.start / GROUP_ROWS));
-            if self.group_key.take() != group_key {
-                self.load_group(address, rows.start)?;
-            }
-            self.group_key = group_key;
+            let group = self.read_group(address, rows.start)?;
             let offset = rows.start % GROUP_ROWS;
             let row_count = rows.len().min(GROUP_ROWS - offset);
-            output.extend_from_slice(self.group.get(offset..offset + row_count).ok_or(DecodeError::Malformed)?);
+            output.extend_from_slice(group.get(offset..offset + row_count).ok_or(DecodeError::Malformed)?);
             rows.start += row_count;
         }
         Ok(())
@@ -230,5 +254,40 @@ impl SegmentWriter {
         }
         self.is_dirty = false;
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use qledger_types::testing::derive_validator_key;
+    use zerocopy::FromZeros;
+
+    use super::*;
+
+    #[test]
+    fn test_bug_413_rows_that_alternate_between_batches_are_read_at_most_twice() {
+        let (directory, mut offset) = (tempfile::tempdir().unwrap(), 0);
+        let batches = [1, 2].map(|amount| {
+            let mut transaction = Transaction::new_zeroed();
+            (transaction.body.amount, transaction.signature) = (u64::into(amount), Signature([1; 64]));
+            let transactions = vec![transaction; 1000];
+            let rows = codec::encode_transactions(&transactions);
+            let batch = Batch::seal(&Hash::ZERO, &derive_validator_key(0), 0, LaneTip::EMPTY, transactions[..].into());
+            let extent = compute_extent(offset, &rows);
+            offset = extent.get_end();
+            EncodedBatch { location: BatchLocation { segment: 0, extent }, batch: Arc::new(batch), rows }
+        });
+        SegmentWriter::default().write_batches(directory.path(), &batches).unwrap();
+        let mut reader = RowReader::new(directory.path(), true);
+        for row_index in 0..GROUP_ROWS {
+            if row_index == 2 {
+                std::fs::write(build_path(directory.path(), 0), []).unwrap();
+            }
+            for EncodedBatch { location, batch, .. } in &batches {
+                let (rows, mut output) = (row_index..row_index + 1, Vec::new());
+                assert!(reader.read_rows(location.get_address().unwrap(), rows.clone(), &mut output).is_ok());
+                assert_eq!(output, batch.get_transactions()[rows]);
+            }
+        }
     }
 }

@@ -3,7 +3,6 @@
 use std::cell::OnceCell;
 use std::ops::Range;
 
-use hashbrown::HashMap;
 use qledger_types::{
     Hash, PublicKey, Receipt, Reference, Transaction, TransactionBody, TransactionHash, TransactionId,
     compute_transaction_ids,
@@ -86,11 +85,19 @@ fn match_transactions(
         rows.extend(ids.enumerate().map(|(row_index, id)| (id, (batch_index, row_index))));
     }
     // Needed only after a skipped transaction, a release or an absent batch.
-    let (indexes_by_id, mut next_index) = (OnceCell::<HashMap<_, _>>::new(), 0);
+    let (sorted_indexes, mut next_index) = (OnceCell::new(), 0);
+    let sort_indexes = || {
+        let mut indexes: Vec<(TransactionId, usize)> = rows.iter().map(|(id, _)| *id).zip(0..).collect();
+        indexes.sort_unstable();
+        indexes
+    };
     let find_row = |receipt: &Receipt| {
         if rows.get(next_index).is_none_or(|(id, _)| *id != receipt.id) {
-            next_index =
-                *indexes_by_id.get_or_init(|| rows.iter().map(|(id, _)| id).zip(0..).collect()).get(&receipt.id)?;
+            // Of a repeated transaction, the next copy was executed. A later one would make the spans alternate.
+            let indexes = sorted_indexes.get_or_init(sort_indexes);
+            let offset = indexes.partition_point(|entry| *entry < (receipt.id, next_index));
+            let mut candidates = [offset, offset.wrapping_sub(1)].into_iter().filter_map(|offset| indexes.get(offset));
+            next_index = candidates.find(|(id, _)| *id == receipt.id)?.1;
         }
         next_index += 1;
         Some(rows[next_index - 1].1)
@@ -261,4 +268,24 @@ pub fn read_receipts<'a>(
     })?;
     decoded.compute_ids(chain_id);
     if visited_count == indexes.len() { Ok(decoded) } else { Err(DecodeError::Malformed) }
+}
+
+#[cfg(test)]
+mod tests {
+    use zerocopy::FromZeros;
+
+    use super::*;
+
+    #[test]
+    fn test_bug_413_receipt_is_derived_from_the_copy_that_was_executed() {
+        let [first, second, third] = [1, 2, 3].map(|amount| {
+            let mut transaction = Transaction::new_zeroed();
+            transaction.body.amount = u64::into(amount);
+            transaction
+        });
+        let receipts = [first, second, third]
+            .map(|transaction| Receipt { id: transaction.body.compute_id(&Hash::ZERO), ..Receipt::new_zeroed() });
+        let batches: [(_, &[_]); 2] = [([0; 3], &[first, first, second]), ([1; 3], &[second, third])];
+        assert_eq!(match_transactions(&Hash::ZERO, &receipts, &batches), [(0, 0), (0, 2), (1, 1)].map(Some));
+    }
 }

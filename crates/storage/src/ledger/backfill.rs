@@ -194,16 +194,26 @@ impl Ledger {
         if height > self.get_height() { Ok(None) } else { self.shared.stores.blocks.read_manifest(height) }
     }
 
-    /// Finds a batch of the block at `height`, of any age. May read the disk.
-    pub fn load_finalized_batch(&self, height: Height, hash: &Hash) -> Result<Option<Arc<Batch>>> {
-        if let Some(batch) = self.load_batch(hash)? {
-            return Ok(Some(batch));
-        }
-        let manifest = self.read_manifest(height)?;
-        match manifest.iter().flat_map(Manifest::list_located).find(|(candidate, _)| candidate == hash) {
-            Some((_, location)) => self.shared.read_located_batch(height, hash, *location),
-            None => Ok(None),
-        }
+    /// Reads the batch `hash` of the block at `height`, of any age, and then its ancestors, until one is absent.
+    /// Reads the block's manifest at most once.
+    pub fn read_batch_chain(&self, height: Height, hash: Hash) -> impl Iterator<Item = Result<Arc<Batch>>> {
+        let (mut next_hash, mut locations) = (Some(hash), None::<HashMap<_, _>>);
+        let mut read_batch = move |hash: Hash| {
+            if let Some(batch) = self.load_batch(&hash)? {
+                return Ok(Some(batch));
+            }
+            let locations = match &locations {
+                Some(locations) => locations,
+                None => locations
+                    .insert(self.read_manifest(height)?.iter().flat_map(Manifest::list_located).copied().collect()),
+            };
+            locations.get(&hash).map_or(Ok(None), |location| self.shared.read_located_batch(height, &hash, *location))
+        };
+        std::iter::from_fn(move || {
+            let result = read_batch(next_hash.take()?).transpose()?;
+            next_hash = result.as_ref().ok().map(|batch| batch.get_header().parent);
+            Some(result)
+        })
     }
 
     /// The block's batches in execution order, or `None` if any is missing. Reads the disk.

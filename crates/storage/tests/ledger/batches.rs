@@ -104,7 +104,7 @@ fn missing_and_damaged_batches_are_listed_and_inserted_later() {
     assert_eq!(ledger.read_block_batches(1).unwrap().as_ref(), Some(&block.batches));
 
     let old_batch = &chain.get_block(5).batches[2];
-    assert_eq!(ledger.load_finalized_batch(5, &old_batch.compute_hash()).unwrap().as_ref(), Some(old_batch));
+    assert_eq!(ledger.read_batch_chain(5, old_batch.compute_hash()).next(), Some(Ok(Arc::clone(old_batch))));
     damage_pattern(&node.list_files("batches")[1], &block.batches[3].get_header().signature.0);
     assert_eq!(ledger.read_block_batches(1).unwrap(), None);
     assert_eq!(ledger.list_missing_batches(9).unwrap(), [build_missing(2, 3, 2)]);
@@ -132,4 +132,25 @@ fn a_full_disk_is_fatal_and_nothing_is_reported_durable() {
         ledger.flush_and_stop();
         assert_eq!((ledger.get_height(), node.events.try_iter().count()), (0, 0));
     }
+}
+
+fn count_thread_read_bytes() -> u64 {
+    let counters = std::fs::read_to_string("/proc/thread-self/io").unwrap();
+    counters.lines().find_map(|line| line.strip_prefix("rchar: ")).unwrap().parse().unwrap()
+}
+
+#[test]
+fn test_bug_412_chain_of_old_batches_reads_the_manifest_once() {
+    let (mut chain, node) = (Chain::new(0), Node::new());
+    chain.append_payment_block(30_000, Vec::new());
+    (0..200).for_each(|_| chain.append_block(3, 10, Vec::new()));
+    let (ledger, batches) = (node.open_ledger(&chain), &chain.get_block(1).batches);
+    node.commit_blocks(&ledger, &chain, 1..=201);
+    let tip_hash = batches.last().unwrap().compute_hash();
+    assert_eq!(ledger.load_batch(&tip_hash), Ok(None));
+    let start_count = count_thread_read_bytes();
+    assert!(ledger.read_batch_chain(1, tip_hash).map(Result::unwrap).eq(batches.iter().rev().cloned()));
+    let read_bytes = count_thread_read_bytes() - start_count;
+    let log_bytes: u64 = node.list_files("batches").iter().map(|path| path.metadata().unwrap().len()).sum();
+    assert!(read_bytes < 2 * log_bytes, "read {read_bytes} bytes of a log of {log_bytes}");
 }

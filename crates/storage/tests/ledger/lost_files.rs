@@ -40,7 +40,7 @@ fn test_bug_311_new_batch_at_the_location_of_a_lost_one_is_not_served() {
     fs::remove_file(node.list_files("batches").pop().unwrap()).unwrap();
     let ledger = node.open_ledger(&chain);
     ledger.store_batch(build_batch(1, LaneTip::EMPTY, 1));
-    assert_eq!(ledger.load_finalized_batch(1, &chain.get_block(1).batches[0].compute_hash()), Ok(None));
+    assert_eq!(ledger.read_batch_chain(1, chain.get_block(1).batches[0].compute_hash()).next(), None);
 }
 
 #[test]

@@ -2,22 +2,25 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures_util::{StreamExt, TryStreamExt, future, stream};
 use parking_lot::Mutex;
 use qledger_storage::{MissingBatches, StorageError};
 use qledger_types::{Batch, Hash, Height, PublicKey, SignatureVerifier};
 use tokio::sync::Semaphore;
+use tokio::time::Instant;
 
 use super::{Backfill, MAX_REQUESTS, MIN_IDLE_INTERVAL};
 use crate::Transport;
-use crate::protocol::{Failure, Request, decode_payload};
+use crate::protocol::{Failure, MAX_LIST_BYTES, Request, decode_payload};
 use crate::transport::{HISTORY_TIMEOUT_MS, request_payload, run_blocking};
 
 const RECENT_HEIGHTS: u64 = 256;
 const MAX_BLOCKS_PER_PASS: usize = 1024;
 /// Peers tried for one lane's batches in one pass.
 const MAX_ATTEMPTS: usize = 8;
+const INSERT_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy)]
 pub(super) enum BatchScope {
@@ -80,13 +83,27 @@ impl<T: Transport> Backfill<T> {
     async fn fill_range(&self, range: MissingBatches, permits: &Semaphore) -> Result<usize, StorageError> {
         let _permit = permits.acquire().await;
         let (height, mut hash, mut count, mut stored_count) = (range.height, range.tip.hash, range.count, 0);
-        while count > 0
-            && let Ok(batches) =
-                self.try_peers(MAX_ATTEMPTS, move |peer| self.fetch_batches(peer, height, hash, count)).await
-        {
-            (hash, count) = (batches[batches.len() - 1].get_header().parent, count - batches.len() as u64);
-            self.call_ledger(move |ledger| ledger.insert_batches(height, &batches)).await?;
-            stored_count += 1;
+        while count > 0 {
+            // Each insertion writes the block's whole manifest, so short responses are stored together.
+            let (mut batches, mut byte_count, start_time) = (Vec::new(), 0, Instant::now());
+            let mut has_failed = false;
+            while count > 0 && byte_count < MAX_LIST_BYTES && start_time.elapsed() < INSERT_INTERVAL {
+                let fetch = move |peer| self.fetch_batches(peer, height, hash, count);
+                let Ok(received) = self.try_peers(MAX_ATTEMPTS, fetch).await else {
+                    has_failed = true;
+                    break;
+                };
+                (hash, count) = (received[received.len() - 1].get_header().parent, count - received.len() as u64);
+                byte_count += received.iter().map(|batch| size_of_val(batch.get_transactions())).sum::<usize>();
+                batches.extend(received);
+                stored_count += 1;
+            }
+            if !batches.is_empty() {
+                self.call_ledger(move |ledger| ledger.insert_batches(height, &batches)).await?;
+            }
+            if has_failed {
+                break;
+            }
         }
         Ok(stored_count)
     }
