@@ -5,13 +5,11 @@ import pytest
 from cluster import Cluster
 from cluster_clients import open_account, submit_transactions
 from polling import poll_until
-from regression import check_regression, mark_known_bug
 
 LIFETIME, DURATION_S = 1024, 75
 
 
 @pytest.mark.extended("needs several cores and gigabytes of memory")
-@mark_known_bug(421)
 def test_bug_421_backlog_does_not_shorten_lifetimes():
     with Cluster("--custody-keys=1", "--window-limit=4194304", interval_ms=1000) as cluster:
         cluster.start_network()
@@ -22,5 +20,4 @@ def test_bug_421_backlog_does_not_shorten_lifetimes():
         )
         poll_until(lambda: cluster.get_height() > height + LIFETIME, DURATION_S)
         (result,) = submit_transactions(cluster, 0, [transaction], wait_ms=20_000)
-        with check_regression():
-            assert result.outcome != "expired"
+        assert result.outcome != "expired"

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use qledger_quorum::is_supermajority;
-use qledger_types::{Height, HeldTip, LaneCut, LaneTip, MAX_BATCH_TRANSACTIONS, Membership, ValidatorId};
+use qledger_types::{Height, HeldTip, LaneCut, LaneTip, MAX_BATCH_TRANSACTIONS, Membership, Registry, ValidatorId};
 
 use crate::{BatchEntry, Lane, Lanes, MAX_LANE_BATCHES};
 
@@ -18,6 +18,11 @@ const RETURNING_TRANSACTIONS_PER_MS: u64 = 32;
 const RETURNING_LACKING_DIVISOR: u64 = 10;
 /// Bounds the delay that validators cause by withholding their reports, or by filling the returning lanes' capacity.
 const MAX_RETURN_DELAY_MS: u64 = 4000;
+
+/// C7: the pool refills per height, so with less credit each early block would earn the credit for the next.
+pub fn allows_early_block(registry: &Registry) -> bool {
+    registry.get_burst_credit() > TARGET_BLOCK_TRANSACTIONS
+}
 
 /// Each validator's latest report, with the height at which it arrived. It lists only the lanes that it suspects.
 #[derive(Debug, Default)]
@@ -41,7 +46,8 @@ pub struct CutLimits<'a> {
 
 pub struct Cut {
     pub lanes: Vec<LaneCut>,
-    /// The block limit left widely held batches out, or the cut exceeds [`TARGET_BLOCK_TRANSACTIONS`].
+    /// The block limit left widely held batches out, or the cut exceeds [`TARGET_BLOCK_TRANSACTIONS`]. Such a block
+    /// is due early only if [`allows_early_block`] holds.
     pub is_full: bool,
 }
 

@@ -30,6 +30,13 @@ impl Registry {
         })
     }
 
+    /// What the pool holds before this height's refill. Without a pool it is the block limit.
+    pub fn get_burst_credit(&self) -> u64 {
+        let membership = &self.membership;
+        let usage = self.progress.burst_usage.filter(|_| membership.rules.is_some());
+        usage.map_or(membership.get_block_limit(), |usage| membership.get_burst_capacity().saturating_sub(usage))
+    }
+
     /// Whether a block whose body has `declared_count` may hold `transaction_count` transactions. A count above the
     /// true one would drain the pool at no cost.
     pub fn is_count_valid(&self, declared_count: Option<u32>, transaction_count: u64) -> bool {

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use qledger_mempool::{Cut, CutLimits, TipReports};
+use qledger_mempool::{Cut, CutLimits, TipReports, allows_early_block};
 use qledger_quorum::is_at_least_one_third;
 use qledger_types::{Height, HeldTip, LaneCut, MAX_VALIDATORS, Message, ValidatorId};
 
@@ -79,8 +79,11 @@ impl Cuts {
         own_head: LaneCut,
     ) -> Option<Vec<LaneCut>> {
         let lanes = view.lanes;
-        let is_due =
-            outbox.timers.poll_timer(Timer::BlockDue, round.due_ms) || self.has_omitted_batches(view, round, own_head);
+        let is_on_time = outbox.timers.poll_timer(Timer::BlockDue, round.due_ms);
+        if !is_on_time && !allows_early_block(&view.context.tip.registry) {
+            return None;
+        }
+        let is_due = is_on_time || self.has_omitted_batches(view, round, own_head);
         if !is_due {
             if !lanes.may_fill_block() || !outbox.timers.poll_timer(Timer::FullCutCheck, self.next_cut_check_ms) {
                 return None;

@@ -25,3 +25,32 @@ fn block_with_a_wrong_transaction_count_gets_a_nil_prevote() {
         assert_eq!(Vec::from_iter(fixture.take_votes().iter().map(|vote| vote.choice)), [expected]);
     }
 }
+
+#[test]
+fn test_bug_421_backlog_makes_a_block_due_early_only_with_burst_credit() {
+    for (credit, is_early) in [(0, false), (4096, false), (1 << 20, true)] {
+        let mut options = Options::default();
+        let registry = &mut options.tip.registry;
+        let membership = std::sync::Arc::make_mut(&mut registry.membership);
+        membership.rules = Some(qledger_types::Rules { window_limit: 1 << 22, ..Default::default() });
+        membership.parameters.block_interval_ms = 1000;
+        registry.progress.burst_usage = Some((1 << 21) - credit);
+        let proposer = qledger_registry::select_proposer(registry, 2, 0);
+        let mut fixture = Fixture::boot_validator(proposer, options);
+        fixture.complete_recovery();
+        fixture.fetch_block(build_block(&fixture.tip, 0, BOOT_UNIX_MS, Body::default()));
+        let (lane, mut tip) = (fixture.peer_ids[0], LaneTip::EMPTY);
+        fixture.advance_time(100);
+        for sequence in 1..=9 {
+            let transactions = Records::from_bytes(vec![1; 4096 * size_of::<Transaction>()]).unwrap();
+            let batch = Batch::seal(&CHAIN_ID, &derive_validator_key(lane), lane, tip, transactions);
+            tip = LaneTip { sequence, hash: batch.compute_hash() };
+            fixture.deliver_message(lane, Message::Batch(batch.into()));
+        }
+        let mut has_proposed = |duration_ms| {
+            fixture.advance_time(duration_ms);
+            fixture.take_proposed_blocks().iter().any(|block| block.header.height == 2)
+        };
+        assert_eq!([has_proposed(500), has_proposed(200)], [is_early, !is_early], "credit {credit}");
+    }
+}
