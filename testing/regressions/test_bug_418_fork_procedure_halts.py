@@ -5,10 +5,8 @@ import shutil
 from cluster import Cluster
 from cluster_operations import build_fork
 from polling import poll_until
-from regression import check_regression, mark_known_bug
 
 
-@mark_known_bug(418)
 def test_bug_418_finality_resumes_on_the_shorter_branch():
     with Cluster(interval_ms=100) as cluster:
         build_fork(cluster, first_length=120, second_length=10)
@@ -27,5 +25,4 @@ def test_bug_418_finality_resumes_on_the_shorter_branch():
                 cluster.start_command(
                     f"node rejoin --config=nodes/{index}/node.toml --operator-key=operators/{index}.key"
                 )
-        with check_regression():
-            assert poll_until(has_progress, 20), cluster.get_status(0, "problem")
+        assert poll_until(has_progress, 20), cluster.get_status(0, "problem")

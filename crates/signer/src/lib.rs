@@ -14,4 +14,4 @@ mod signer;
 pub use host::call_with_memberships;
 pub use protocol::{Output, Refusal, Request, Response, State, Status};
 pub use recovery::{RecoveryProof, is_recovery_ready};
-pub use signer::Signer;
+pub use signer::{Signer, has_abandoned_votes};

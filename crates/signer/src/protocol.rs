@@ -49,6 +49,10 @@ pub enum Request {
     StoreDeclaration(Signed<Declaration>),
     /// Changes nothing. The response shows that the signer still serves the caller.
     GetStatus,
+    /// G12: the observed votes above the signer's height are from a branch that ended at or below `fork_height`.
+    ForgetAbandonedVotes {
+        fork_height: Height,
+    },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -1,4 +1,4 @@
-//! The signing rules, G1 to G11 of `spec/signer.md`.
+//! The signing rules, G1 to G12 of `spec/signer.md`.
 
 use std::sync::Arc;
 
@@ -18,6 +18,13 @@ struct OpenSlot {
     proposal: Option<Hash>,
     prevote: Option<Choice>,
     precommit: Option<Choice>,
+}
+
+/// G12: whether foreign votes have closed slots above the height of `record`, on a branch up to `fork_height`.
+pub fn has_abandoned_votes(record: &SignerRecord, fork_height: Height) -> bool {
+    let finalized_height = record.parent.as_ref().map_or(0, |parent| parent.header.height);
+    let voted_height = record.used_slot.0.max(record.skip_first_round_through.saturating_sub(1));
+    (finalized_height.saturating_add(2)..=fork_height.saturating_add(1)).contains(&voted_height)
 }
 
 /// `Clone` is for model checking. Two live copies could equivocate.
@@ -138,6 +145,7 @@ impl Signer {
             }
             Request::StoreDeclaration(declaration) => self.record.declaration = Some(declaration),
             Request::GetStatus => return Ok(Output::Done),
+            Request::ForgetAbandonedVotes { fork_height } => self.forget_abandoned_votes(fork_height),
         }
         Ok(Output::Done)
     }
@@ -427,6 +435,18 @@ impl Signer {
 
     fn close_first_rounds(&mut self, last_height: Height) {
         self.record.skip_first_round_through = self.record.skip_first_round_through.max(last_height);
+    }
+
+    /// G12: everything that this record's processes have signed themselves stays closed.
+    fn forget_abandoned_votes(&mut self, fork_height: Height) {
+        if has_abandoned_votes(&self.record, fork_height) {
+            let (Status { height, round, .. }, record) = (self.get_status(), &mut self.record);
+            record.used_slot = record.used_slot.min((height, round));
+            record.abstain_through = record.abstain_through.min(height);
+            record.skip_first_round_through = record.skip_first_round_through.min(height.saturating_add(1));
+            record.is_complete = false;
+            self.start_recovery();
+        }
     }
 
     /// `certificate` must be verified under the current membership.

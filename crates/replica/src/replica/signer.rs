@@ -37,6 +37,11 @@ impl Replica {
     }
 
     fn restore_record(&mut self, record: Box<SignerRecord>) {
+        let fork_height = self.context.settings.resolved_fork_height;
+        if qledger_signer::has_abandoned_votes(&record, fork_height) {
+            let request = Request::ForgetAbandonedVotes { fork_height };
+            self.signer.send_request(&mut self.outbox, Purpose::Recovery, request);
+        }
         let own = self.execution.get_own_declaration(&self.context).cloned();
         match (own, record.declaration.clone()) {
             // The signer has not received the latest swap.
