@@ -52,7 +52,12 @@ impl Transport for LoopbackTransport {
 async fn serve_connection(server: Arc<Server>, mut stream: TcpStream) -> io::Result<()> {
     let mut request = Vec::new();
     stream.read_to_end(&mut request).await?;
-    stream.write_all(&tokio::task::spawn_blocking(move || server.serve_request(&request)).await?).await
+    stream
+        .write_all(
+            &tokio::task::spawn_blocking(move || server.serve_request(qledger_types::PublicKey::ZERO, &request))
+                .await?,
+        )
+        .await
 }
 
 #[tokio::main(worker_threads = 4)]

@@ -221,20 +221,22 @@ impl Machine {
     }
 
     /// The checkpoints that a third of the stake offers. Each has an honest source, and usually many.
+    /// If there is none, as when few validators serve this node, those that most of the offering stake offers.
     fn list_common_heights(&self, now_ms: u64) -> BTreeSet<Height> {
         let (membership, mut stakes) = (self.chain.get_latest_membership(), BTreeMap::<Height, u64>::new());
+        let mut offering_stake = 0;
         for (_, validator) in membership.list_active() {
             let peer = self.peers.get(&validator.key).filter(|peer| peer.is_usable(now_ms));
-            for height in peer.iter().flat_map(|peer| &peer.offered_heights) {
-                *stakes.entry(*height).or_default() += validator.stake;
+            if let Some(peer) = peer.filter(|peer| !peer.offered_heights.is_empty()) {
+                offering_stake += validator.stake;
+                peer.offered_heights.iter().for_each(|height| *stakes.entry(*height).or_default() += validator.stake);
             }
         }
         let total_stake = membership.sum_stake();
-        stakes
-            .into_iter()
-            .filter(|(_, stake)| is_at_least_one_third(*stake, total_stake))
-            .map(|(height, _)| height)
-            .collect()
+        let has_third = |stake: &u64| is_at_least_one_third(*stake, total_stake);
+        let needs_third = stakes.values().any(has_third);
+        stakes.retain(|_, stake| if needs_third { has_third(stake) } else { *stake > offering_stake / 2 });
+        stakes.into_keys().collect()
     }
 
     /// The checkpoint to download: the highest common one above the node's state, or else the highest.

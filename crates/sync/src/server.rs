@@ -1,6 +1,7 @@
 //! Answers peers' requests from the ledger.
 
 use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,7 +9,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use qledger_state::Checkpoint;
 use qledger_storage::{Ledger, ServedCheckpoint, StorageError};
-use qledger_types::{Batch, Hash, Height, encode};
+use qledger_types::{Batch, Hash, Height, PublicKey, encode};
 use tokio::time::Instant;
 
 use crate::block_ranges::BlockCache;
@@ -19,8 +20,8 @@ use crate::transport::run_blocking;
 /// How long after its last request a checkpoint is still served, although the ledger has replaced it.
 const LEASE_DURATION: Duration = Duration::from_secs(30);
 const RELEASE_INTERVAL: Duration = Duration::from_secs(5);
-/// Bounds the disk space that joiners can keep in use.
-const MAX_LEASES: usize = 2;
+/// Bounds the disk space that joiners can keep in use. A further checkpoint is served only while the ledger keeps it.
+const MAX_LEASED_CHECKPOINTS: usize = 4;
 /// Each batch costs the server a disk read, and the client a signature check.
 const MAX_LIST_BATCHES: u64 = 2048;
 /// A list ends after this time, so that a slow disk does not hold a sync thread.
@@ -28,8 +29,8 @@ const BATCH_READ_TIMEOUT: Duration = Duration::from_millis(100);
 
 pub struct Server {
     ledger: Arc<Ledger>,
-    /// With the time of the last request, most recent first.
-    leases: Mutex<Vec<(ServedCheckpoint, Instant)>>,
+    /// The checkpoint that each peer has read last, with the time of that request.
+    leases: Mutex<BTreeMap<PublicKey, (ServedCheckpoint, Instant)>>,
     blocks: BlockCache,
 }
 
@@ -39,13 +40,13 @@ impl Server {
     }
 
     /// Reads the disk, so call it from a bounded pool of blocking threads. Errors are encoded in the response.
-    pub fn serve_request(&self, request: &[u8]) -> Vec<u8> {
+    pub fn serve_request(&self, peer: PublicKey, request: &[u8]) -> Vec<u8> {
         self.release_idle_items();
         let request = match Request::decode_bytes(request) {
             Ok(request) => request,
             Err(reason) => return encode_response(Status::Refused, reason.as_bytes()),
         };
-        match self.build_response(request) {
+        match self.build_response(peer, request) {
             Ok(response) => response.unwrap_or_else(|| encode_response(Status::Absent, &[])),
             Err(error) => {
                 tracing::warn!(?request, %error, "cannot serve a sync request");
@@ -66,13 +67,14 @@ impl Server {
     /// Lets the ledger delete checkpoints that no joiner reads any more, and frees idle cached blocks. May block.
     fn release_idle_items(&self) {
         self.blocks.release_idle_blocks();
-        let is_idle = |(_, last_use): &mut (ServedCheckpoint, Instant)| last_use.elapsed() >= LEASE_DURATION;
+        let is_idle =
+            |_: &PublicKey, (_, last_use): &mut (ServedCheckpoint, Instant)| last_use.elapsed() >= LEASE_DURATION;
         let idle: Vec<_> = self.leases.lock().extract_if(.., is_idle).collect();
         // Unmapping is slow, so it happens outside the lock.
         drop(idle);
     }
 
-    fn build_response(&self, request: Request) -> Result<Option<Vec<u8>>, StorageError> {
+    fn build_response(&self, peer: PublicKey, request: Request) -> Result<Option<Vec<u8>>, StorageError> {
         let wrap_payload = |payload: &[u8]| encode_response(Status::Found, payload);
         let payload = match request {
             Request::Block { height, index } => {
@@ -102,9 +104,11 @@ impl Server {
                 (!evidence.is_empty()).then(|| encode(&evidence))
             }
             Request::Offers { min_height } => Some(encode(&self.list_offers(min_height))),
-            Request::Manifest { height } => self.lease_checkpoint(height).map(|leased| encode(leased.get_manifest())),
+            Request::Manifest { height } => {
+                self.lease_checkpoint(peer, height).map(|leased| encode(leased.get_manifest()))
+            }
             Request::Chunk { height, index } => {
-                self.lease_checkpoint(height).map_or(Ok(None), |leased| leased.read_chunk(index as usize))?
+                self.lease_checkpoint(peer, height).map_or(Ok(None), |leased| leased.read_chunk(index as usize))?
             }
         };
         Ok(payload.as_deref().map(wrap_payload))
@@ -129,7 +133,7 @@ impl Server {
     /// Newest first.
     fn list_served(&self) -> Vec<ServedCheckpoint> {
         let mut served = self.ledger.list_checkpoints();
-        served.extend(self.leases.lock().iter().map(|(served, _)| served.clone()));
+        served.extend(self.leases.lock().values().map(|(served, _)| served.clone()));
         served.retain(|served| !served.checkpoint.is_damaged());
         served.sort_by_key(|served| Reverse(served.head.tip.height));
         served.dedup_by_key(|served| served.head.tip.height);
@@ -147,13 +151,16 @@ impl Server {
         served.take(MAX_OFFERS).map(build_offer).collect()
     }
 
-    fn lease_checkpoint(&self, height: Height) -> Option<Arc<Checkpoint>> {
+    /// No peer's request ends another's lease.
+    fn lease_checkpoint(&self, peer: PublicKey, height: Height) -> Option<Arc<Checkpoint>> {
         let all_served = self.list_served();
         let served = all_served.iter().find(|served| served.head.tip.height == height)?;
         let mut leases = self.leases.lock();
-        leases.retain(|(other, _)| other.head.tip.height != height);
-        leases.insert(0, (served.clone(), Instant::now()));
-        leases.truncate(MAX_LEASES);
+        leases.remove(&peer);
+        let heights: BTreeSet<_> = leases.values().map(|(other, _)| other.head.tip.height).chain([height]).collect();
+        if heights.len() <= MAX_LEASED_CHECKPOINTS {
+            leases.insert(peer, (served.clone(), Instant::now()));
+        }
         Some(Arc::clone(&served.checkpoint))
     }
 }

@@ -61,7 +61,9 @@ fn run_worker(node: &Node, queue: &Mutex<FairQueue<Request>>, wakeups: Receiver<
         let response = server
             .filter(|_| !request.reply.is_closed())
             .ok_or_else(|| "the node has no state yet".to_owned())
-            .map(|server| node.interceptor.serve_request(peer, &request.bytes, &|bytes| server.serve_request(bytes)));
+            .map(|server| {
+                node.interceptor.serve_request(peer, &request.bytes, &|bytes| server.serve_request(peer, bytes))
+            });
         queue.lock().charge_peer(peer, start_time.elapsed());
         // Fails only if the peer has disconnected.
         let _ = request.reply.send(response);

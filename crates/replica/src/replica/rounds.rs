@@ -79,7 +79,10 @@ impl Replica {
         let due_unix_ms = parent.time_ms.saturating_add(context.get_membership().parameters.block_interval_ms.into());
         let due_ms = context.now.monotonic_ms.saturating_add(due_unix_ms.saturating_sub(context.now.unix_ms));
         let is_due = self.outbox.timers.poll_timer(Timer::BlockDue, due_ms);
-        if !is_due && (!allows_early_block(&parent.registry) || self.mempool.count_backlog_after(&parent) <= TARGET_BLOCK_TRANSACTIONS) {
+        if !is_due
+            && (!allows_early_block(&parent.registry)
+                || self.mempool.count_backlog_after(&parent) <= TARGET_BLOCK_TRANSACTIONS)
+        {
             return None;
         }
         let body = self.mempool.build_cut_after(context, &parent).and_then(|cut| {

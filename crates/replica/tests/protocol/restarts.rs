@@ -119,7 +119,8 @@ fn test_bug_418_own_vote_on_an_abandoned_branch_does_not_stop_voting() {
         fixture.deliver_message(0, qledger_types::Message::Vote { vote, proposal: None });
 
         let settings = qledger_replica::Settings { resolved_fork_height, ..Default::default() };
-        let mut fixture = Fixture::boot_validator(2, Options { record: fixture.record, settings, ..Options::default() });
+        let mut fixture =
+            Fixture::boot_validator(2, Options { record: fixture.record, settings, ..Options::default() });
         fixture.complete_recovery();
         (0..4).filter(|id| *id != 2).for_each(|id| fixture.deliver_answer(id, crate::fixture::build_answer(0, 2)));
         fixture.deliver_proposal(&build_empty_block(&fixture.tip, 2, BOOT_UNIX_MS));

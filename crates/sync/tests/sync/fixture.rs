@@ -199,7 +199,7 @@ pub type Responder = Arc<dyn Fn(Request) -> Option<Vec<u8>> + Send + Sync>;
 
 pub fn build_honest_responder(server: &Arc<Server>) -> Responder {
     let server = Arc::clone(server);
-    Arc::new(move |request| Some(server.serve_request(&request.encode_bytes())))
+    Arc::new(move |request| Some(server.serve_request(build_peer_key(0), &request.encode_bytes())))
 }
 
 /// Passes each payload that `server` finds through `mutate`, which returns `None` to stall.
@@ -209,7 +209,7 @@ pub fn build_lying_responder(
 ) -> Responder {
     let server = Arc::clone(server);
     Arc::new(move |request| {
-        let response = server.serve_request(&request.encode_bytes());
+        let response = server.serve_request(build_peer_key(0), &request.encode_bytes());
         match request.open_response(&response.clone().into()) {
             Ok(payload) => Some(encode_response(Status::Found, &mutate(request, payload.to_vec())?)),
             Err(_) => Some(response),

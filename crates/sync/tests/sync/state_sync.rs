@@ -199,11 +199,11 @@ async fn release_timer_deletes_a_replaced_checkpoint_30_seconds_after_its_last_r
     let (path, mapping) = (checkpoint.get_path().to_owned(), Arc::downgrade(&checkpoint));
     chain.advance_ledger(&ledger, 8, true).await;
     drop(checkpoint);
-    request.open_response(&server.serve_request(&request.encode_bytes()).into()).unwrap();
+    request.open_response(&server.serve_request(build_peer_key(0), &request.encode_bytes()).into()).unwrap();
     chain.advance_ledger(&ledger, 12, true).await;
 
     tokio::time::pause();
-    request.open_response(&server.serve_request(&request.encode_bytes()).into()).unwrap();
+    request.open_response(&server.serve_request(build_peer_key(0), &request.encode_bytes()).into()).unwrap();
     let run_timer = |seconds| tokio::time::timeout(Duration::from_secs(seconds), server.run_release_timer());
     let Err(_) = run_timer(29).await;
     assert!(mapping.strong_count() > 0 && path.exists());
@@ -351,12 +351,44 @@ async fn server_answers_absent_items_and_refuses_malformed_requests() {
         Request::Chunk { height: 4, index: u32::MAX },
     ];
     for request in absent {
-        assert_eq!(request.open_response(&server.serve_request(&request.encode_bytes()).into()), Err(Failure::Absent));
+        assert_eq!(
+            request.open_response(&server.serve_request(build_peer_key(0), &request.encode_bytes()).into()),
+            Err(Failure::Absent)
+        );
     }
     for (bytes, expected) in
         [(&[][..], "no version"), (&[2, 0, 0], "version is 2"), (&[1, 0, 99], "malformed"), (&[1; 5000], "5000 bytes")]
     {
-        let failure = absent[0].open_response(&server.serve_request(bytes).into()).unwrap_err();
+        let failure = absent[0].open_response(&server.serve_request(build_peer_key(0), bytes).into()).unwrap_err();
         assert!(failure.to_string().contains(expected), "{failure}");
     }
+}
+
+/// Validators 1 and 3 hold 20 and 7% of the stake.
+#[tokio::test]
+async fn test_bug_709_newest_checkpoint_of_a_minority_of_the_serving_stake_is_not_selected() {
+    let (chain, transport) = (TestChain::new(8), MockTransport::new([]));
+    transport.connect_validator(1, build_honest_responder(&chain.open_server(5).await));
+    let newer = chain.open_server(8).await;
+    transport.connect_validator(3, build_honest_responder(&newer));
+    transport.connect_peer(0, build_honest_responder(&newer));
+    let mut options = chain.build_sync_options(None);
+    options.settings.offer_wait_ms = u64::MAX;
+    chain.install_synced(RunningSync::start(&transport, options).wait_for_result().await, 4);
+}
+
+#[tokio::test]
+async fn test_bug_709_later_joiners_do_not_cancel_the_first_download() {
+    let chain = TestChain::new(24);
+    let ledger = chain.open_ledger(4).await;
+    let server = Server::new(Arc::clone(&ledger));
+    let is_served = |joiner, height| {
+        let request = Request::Manifest { height };
+        request.open_response(&server.serve_request(build_peer_key(joiner), &request.encode_bytes()).into()).is_ok()
+    };
+    for height in (4..=24).step_by(4) {
+        chain.advance_ledger(&ledger, height, true).await;
+        assert!(is_served(height as u8, height));
+    }
+    assert!(is_served(4, 4));
 }
