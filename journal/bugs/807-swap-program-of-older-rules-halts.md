@@ -1,11 +1,13 @@
-# Bug 807: `executor check`, `node check` and `swap --program` accept a program that lacks the chain's rule version, and the swap halts the chain
+# Bug 807: `swap --program` accepts a program that lacks the chain's rule version
 
-**Open.** A model tester found it on 04284e4.
+A model tester found it on 04284e4.
 
-**How it showed.** Under rule version 2, the 62% operator returns to the flat executor of 63c837c. All three commands exit with 0, and no further block is finalized, also after a restart (4 of 4 runs). The node reports that it votes and is ready, and `status` elsewhere says that executors disagree.
+**How it showed.** The 62% operator returned to the flat executor of 63c837c. `executor check`, `node check` and `swap` exited with 0, and no further block was finalized.
 
-**Cause.** `ExecutorProcess::start` falls back to protocol version 1. The probe in `swap_executor` (crates/node/src/admin/server.rs) and `check_dependencies` check only the start and the name. `executor check` silently skips the vectors of later versions.
+**Cause.** A process falls back to an earlier protocol version, and the checks tested only its start and its name.
 
-**Suggested fix.** Compare the negotiated version with the membership's rule version in the probe, and with that of the genesis in `node check`. Let `executor check` print the skipped vectors, and fail for version 1 unless asked for it.
+**Fix.** `check_program` also compares the rule version: with the chain's for a swap, and with that of the genesis in `node check`. `executor check` knows no chain, so it still passes such a program, and says which versions it skipped.
 
-**Test.** `testing/regressions/test_bug_807_swap_program_of_older_rules_halts.py`, an expected failure.
+**Test.** `test_bug_807_swap_refuses_a_program_of_older_rules`, an extended test, fails on 04284e4.
+
+**Cost.** None.

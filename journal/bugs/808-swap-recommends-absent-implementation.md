@@ -1,13 +1,13 @@
-# Bug 808: `swap` recommends and accepts a newly registered implementation for which the node has no program, and the halt continues
+# Bug 808: `swap` recommends and accepts an implementation for which the node has no program
 
-**Open.** A model tester found it on 04284e4.
+A model tester found it on 04284e4.
 
-**How it showed.** An implementation `fifth` is registered, and the 62% executor diverges. `swap --dry-run` recommends `--to fifth`. That swap exits with 0, no block follows in 20 s, and the node reports no problem (3 of 3 runs). On a live chain the same swap halts finality. A further swap ends the halt.
+**How it showed.** In a dispute, `swap --dry-run` recommended a newly registered implementation. That swap exited with 0, and the halt continued.
 
-**Cause.** `print_suggestion` (crates/cli/src/commands/swap/effect.rs) ranks all registered names by stake, so one that nobody runs wins. The node probes a program only for `--program`, and `check_declaration` does not ask whether the target has one.
+**Cause.** The recommendation ranked all registered names by stake, and the node checked a program only for `--program`.
 
-**Elsewhere** (not run). Contradicted implementations are not excluded either, nor is a target whose configured path is missing.
+**Fix.** The node checks the target's program before a swap, and announces the unusable ones (SW5), which `swap` refuses through any API. It recommends only implementations that hold stake and are neither unusable nor contradicted.
 
-**Suggested fix.** Refuse a declaration unless the target's program starts and supports the chain's rules. Recommend only implementations that hold stake or that the node can start.
+**Test.** `test_bug_808_recommended_swap_ends_the_halt` fails on 04284e4.
 
-**Test.** `testing/regressions/test_bug_808_swap_recommends_absent_implementation.py`, an expected failure.
+**Cost.** A swap to a program that is not running starts it once more.

@@ -1,11 +1,15 @@
-# Bug 818: A pending replacement of the operator key silently reverts the swap that ended a halt, and the faulty executor halts the chain again
+# Bug 818: A pending replacement of the operator key silently reverts a swap
 
-**Open.** A model tester found it on 04284e4.
+A model tester found it on 04284e4.
 
-**How it showed.** In a dispute, an approved `operator-key` change is pending. The 62% operator swaps with its current key, and finality resumes. The node then returns to the faulty executor without a log line or a `problem`, and the next trigger halts the chain (3 of 3 runs).
+**How it showed.** A swap ended a halt, the next block replaced the operator key, and the node returned to the faulty executor without a report.
 
-**Cause.** `select_operations` (crates/replica/src/evidence.rs) takes changes before declarations, so the declaration is invalid before it is recorded. `verify_own_declaration` (crates/replica/src/execution/swaps.rs) revokes it without a report.
+**Cause.** A proposer took changes before declarations, so the declaration was invalid before it was recorded.
 
-**Suggested fix.** Keep the revocation, which protects against a stolen key. Log an error and set `problem` until the operator swaps again, and let `swap` and `membership submit` warn when both are pending. The test asks for more: a swap that lasts or is refused.
+**Fix.** A proposer puts a swap from a contradicted implementation first if that displaces nothing (SW6), so a stolen key still cannot void its replacement. If a swap is revoked nevertheless, as by a block that was built before it, the node logs an error and has a `problem` until the next swap.
 
-**Test.** `testing/regressions/test_bug_818_operator_key_change_reverts_swap.py`, an expected failure.
+**Options.** Putting every declaration first failed `stolen_operator_key_records_no_declaration_beside_its_replacement`.
+
+**Test.** `test_bug_818_operator_key_change_reverts_no_swap` fails on 04284e4.
+
+**Cost.** After a contradiction, a swap that a stolen key signed can be recorded in the block that replaces that key. The new key can undo it.

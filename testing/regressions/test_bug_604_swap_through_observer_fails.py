@@ -4,12 +4,11 @@ from cluster import Cluster
 from cluster_operations import add_observer, has_dispute
 from devnet_process import find_program
 from polling import wait_for_value
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 OBSERVER = 8
 
 
-@mark_known_bug(604)
 def test_bug_604_swap_through_an_observer_reports_its_effect():
     with Cluster(validator_count=8) as cluster:
         cluster.configure_nodes({"executors.flat.path": find_program("qledger-bug-wrong-root-at-height")})
@@ -19,4 +18,4 @@ def test_bug_604_swap_through_an_observer_reports_its_effect():
         result = cluster.try_command("swap --from=flat --operator-key=operators/0.key", nodes=[OBSERVER])
         swapped = [entry["validator"] for entry in cluster.wait_for_json(3, "/v1/halt")["declarations"]]
         with check_regression():
-            assert result.returncode != 1 or 0 not in swapped
+            assert (result.returncode, swapped) == (0, [0])

@@ -7,13 +7,12 @@ import pytest
 
 from cluster import Cluster
 from cluster_operations import get_earlier_program
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 IMPLEMENTATIONS = ["flat", "sharded", "paged", "tree"]
 
 
 @pytest.mark.extended("needs 63c837c")
-@mark_known_bug(607)
 def test_bug_607_upgrade_checks_stopped_cross_checks():
     program = get_earlier_program("QLEDGER_FIRST_PROGRAM")
     with Cluster("--rule-version=1") as cluster:
@@ -28,8 +27,9 @@ def test_bug_607_upgrade_checks_stopped_cross_checks():
         cluster.stop_processes(0, 1, 2)
         cluster.start_network()
         cluster.wait_for_blocks(3, 20)
-        cluster.submit_change("upgrade")
+        result = cluster.submit_change("upgrade")
         cluster.wait_for_blocks(0, 5)
         cluster.stop_processes(3)
         with check_regression():
             assert cluster.poll_for_blocks(0, 10, 30)
+            assert "validator-0" in result.stderr

@@ -4,10 +4,9 @@ from cluster import Cluster
 from cluster_operations import send_trace_transfer
 from devnet_process import find_program
 from polling import wait_for_value
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 
-@mark_known_bug(610)
 def test_bug_610_swap_refuses_a_contradicted_build():
     with Cluster() as cluster:
         cluster.configure_nodes({"executors.paged.path": find_program("qledger-bug-paged-zero-amount")}, 2)
@@ -20,5 +19,8 @@ def test_bug_610_swap_refuses_a_contradicted_build():
         cluster.wait_until_voting(2)
         cluster.wait_for_blocks(2, 10)
         result = cluster.try_command(f"{swap} --to=paged")
+        api_result = cluster.try_command("swap --validators=2 --to=paged --operator-key=operators/2.key", nodes=[0])
         with check_regression():
-            assert result.returncode != 0
+            assert (result.returncode, api_result.returncode) == (1, 1)
+            assert "contradicted paged" in result.stderr
+            assert "contradicted paged" in api_result.stderr

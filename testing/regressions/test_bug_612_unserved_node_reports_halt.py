@@ -3,10 +3,9 @@
 import time
 
 from cluster import Cluster
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 
-@mark_known_bug(612)
 def test_bug_612_removed_validator_reports_no_halt():
     with Cluster() as cluster:
         cluster.configure_nodes({"network.seeds": [cluster.mesh_addresses[3]]}, 0)
@@ -19,3 +18,4 @@ def test_bug_612_removed_validator_reports_no_halt():
         with check_regression():
             assert not cluster.get_json(3, "/v1/halt").get("is_halted")
             assert not (is_stale and cluster.is_ready(3))
+            assert "registry" in cluster.get_status(3, "problem")

@@ -4,12 +4,11 @@ from cluster import Cluster
 from cluster_operations import has_dispute
 from devnet_process import find_program
 from polling import wait_for_value
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 TRIGGER = "transfer --from=1 --to=2 --amount=7777777"
 
 
-@mark_known_bug(818)
 def test_bug_818_operator_key_change_reverts_no_swap():
     with Cluster(interval_ms=500) as cluster:
         cluster.configure_nodes({"executors.flat.path": find_program("qledger-bug-flat-shared-mint")}, 0)

@@ -5,7 +5,7 @@ mod problems;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use qledger_quorum::{compute_live_margin, is_at_least_one_third};
+use qledger_quorum::{VoterModel, is_at_least_one_third};
 use qledger_replica::{NodeState, ReplicaStatus, VotingError};
 use qledger_types::{ChainTip, Membership, ValidatorId};
 
@@ -25,6 +25,9 @@ pub struct Assessment {
     /// Omits the errors that a halt itself causes, so that load balancers keep the nodes of a halted network.
     pub voting_error: Option<VotingError>,
     pub is_observer: bool,
+    is_swap_revoked: bool,
+    /// No other validator sends messages to this node.
+    has_no_peer: bool,
     /// The stake of the connected validators and of this node.
     pub reachable_stake: u64,
     pub pending_count: u64,
@@ -50,7 +53,8 @@ pub fn assess_node(status: &ReplicaStatus, status_age: Duration, durable_tip: &C
     let blocked_ms = if is_durable { status_age_ms } else { observed_age_ms };
     let is_stalled = status.state == NodeState::Stalled || (!is_forked && blocked_ms > STALL_AGE_MS);
 
-    let membership = apply_declarations(status);
+    let model = VoterModel::new(&status.membership, &status.declarations, &status.swap_states);
+    let membership = model.build_membership();
     let reachable: BTreeSet<_> = status.connected_validators.iter().copied().chain(status.validator).collect();
     let has_no_peer = status.connected_validators.is_empty() && membership.list_active().count() > reachable.len();
     let reachable_stake = membership.sum_validator_stakes(reachable.iter().copied());
@@ -78,6 +82,8 @@ pub fn assess_node(status: &ReplicaStatus, status_age: Duration, durable_tip: &C
             && voting_error.is_none(),
         voting_error,
         is_observer: status.validator.is_none(),
+        is_swap_revoked: status.is_swap_revoked,
+        has_no_peer,
         reachable_stake,
         pending_count: status.backlog_count,
         is_isolated,
@@ -85,7 +91,7 @@ pub fn assess_node(status: &ReplicaStatus, status_age: Duration, durable_tip: &C
         finality_age_ms: observed_age_ms.max(block_age_ms),
         finality_latency_ms: (now_ms.saturating_sub(observed_age_ms).checked_signed_diff(durable_tip.time_ms))
             .filter(|_| status.finalized_height == durable_tip.height),
-        margin_stake: if is_halted { 0 } else { compute_live_margin(&membership, available_validators.clone()) },
+        margin_stake: if is_halted { 0 } else { model.compute_margin(&available_validators) },
         membership,
         available_validators,
     }
@@ -116,14 +122,4 @@ impl Assessment {
 
 pub(crate) fn format_share(stake: u64, total_stake: u64) -> String {
     format!("{:.1}%", 100.0 * stake as f64 / total_stake as f64)
-}
-
-fn apply_declarations(status: &ReplicaStatus) -> Membership {
-    let mut membership = Membership::clone(&status.membership);
-    for declaration in &status.declarations {
-        if let Some(validator) = membership.validators.get_mut(usize::from(declaration.validator)) {
-            validator.entry.implementation = declaration.implementation;
-        }
-    }
-    membership
 }

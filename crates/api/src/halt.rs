@@ -3,22 +3,21 @@
 //! It never says which result is correct, because the node cannot know. Only a failed check rules one out.
 
 mod findings;
+mod next_steps;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use qledger_quorum::{Evaluation, IMPLEMENTATION_FLOOR_DIVISOR, can_form_quorum};
+use qledger_quorum::{Evaluation, IMPLEMENTATION_FLOOR_DIVISOR};
 use qledger_replica::{NodeState, ReplicaStatus, ResultSupport, VoteSummary};
-use qledger_schema::{HaltCause, HaltReport, MissingOperator, NextStep, ResultReport, VoteReport};
+use qledger_schema::{HaltCause, HaltReport, MissingOperator, ResultReport, VoteReport};
 use qledger_types::{Height, Membership, ValidatorId};
 
+use self::findings::list_findings;
 pub use self::findings::{LedgerDetails, TransactionCache};
-use self::findings::{has_failed_check, list_findings};
+use self::next_steps::list_next_steps;
 use crate::Assessment;
 use crate::assessment::format_share;
-
-/// `votes` lists every validator.
-const MAX_LISTED_OPERATORS: usize = 8;
 
 pub fn build_halt_report(
     status: &ReplicaStatus,
@@ -61,6 +60,7 @@ pub fn build_halt_report(
         first_difference: details.difference.map(|(difference, _)| difference),
         disputed_transaction: details.transaction,
         declarations: status.declarations.clone(),
+        swap_states: status.swap_states.clone(),
         disputes: status.disputes.iter().map(|votes| build_vote_report(membership, votes)).collect(),
     }
 }
@@ -167,117 +167,4 @@ fn group_by_operator(membership: &Membership, validators: impl Iterator<Item = V
     let mut operators: Vec<_> = by_name.into_values().collect();
     operators.sort_by_key(|operator| Reverse(operator.stake));
     operators
-}
-
-/// The names of operators whose other validators complete a quorum with `present`. None of them is superfluous.
-fn list_needed_operators(membership: &Membership, present: &BTreeSet<ValidatorId>) -> String {
-    let absent = membership.list_active().map(|(id, _)| id).filter(|id| !present.contains(id));
-    let mut needed = group_by_operator(membership, absent);
-    for index in (0..needed.len()).rev() {
-        let removed = needed.remove(index);
-        let others = needed.iter().flat_map(|operator| &operator.validators);
-        if !can_form_quorum(membership, present.iter().chain(others).copied()) {
-            needed.insert(index, removed);
-        }
-    }
-    needed.into_iter().map(|operator| operator.operator).collect::<Vec<_>>().join(", ")
-}
-
-/// The swaps that would give the result of `report` a quorum.
-fn build_swap_step(membership: &Membership, votes: &VoteReport, report: &ResultReport) -> NextStep {
-    fn list_names(report: &ResultReport) -> impl Iterator<Item = String> {
-        report.stake_by_implementation.iter().filter(|(_, stake)| **stake > 0).map(|(name, _)| name.clone())
-    }
-    let total_stake = report.evaluation.total_stake;
-    let others =
-        votes.results.iter().filter(|other| other.block_hash == report.block_hash && other.result != report.result);
-    let swap_from = Vec::from_iter(others.clone().flat_map(list_names).collect::<BTreeSet<_>>());
-    let operators = group_by_operator(membership, others.flat_map(|other| &other.validators).copied());
-    let listed = operators.iter().take(MAX_LISTED_OPERATORS);
-    let listed = listed.map(|entry| format!("{} ({})", entry.operator, format_share(entry.stake, total_stake)));
-    let omitted =
-        (operators.len() > MAX_LISTED_OPERATORS).then(|| format!("{} more", operators.len() - MAX_LISTED_OPERATORS));
-    let required = match (2 * total_stake / 3 + 1).saturating_sub(report.evaluation.voted_stake) {
-        0 => "more validators".into(),
-        stake => format!("at least {} of the stake", format_share(stake, total_stake)),
-    };
-    let mut text = format!(
-        "If the result of {} is correct, {required} must swap from {}. Operators: {}.",
-        Vec::from_iter(list_names(report)).join(", "),
-        swap_from.join(" or "),
-        Vec::from_iter(listed.chain(omitted)).join(", ")
-    );
-    let remaining_count = membership.implementations.len().saturating_sub(swap_from.len());
-    let min_count = usize::from(membership.parameters.min_implementations);
-    if remaining_count < min_count {
-        let patch_count = min_count - remaining_count;
-        text += &format!(
-            " Swaps alone do not suffice, because {min_count} implementations must agree: {patch_count} of these must \
-             be patched, and installed with `qledger swap --program`."
-        );
-    }
-    NextStep { text, swap_from }
-}
-
-fn build_step(text: impl Into<String>) -> NextStep {
-    NextStep { text: text.into(), swap_from: Vec::new() }
-}
-
-fn list_next_steps(status: &ReplicaStatus, votes: &VoteReport) -> Vec<NextStep> {
-    if let Some(height) = status.fork_height {
-        return vec![build_step(format!(
-            "Two certificates conflict at height {height}; `fork.json` in the data directory has both. The operators \
-             must choose a branch, as the halt runbook describes."
-        ))];
-    }
-    if status.validator.is_none() {
-        return vec![build_step("An observer gets no votes. A validator's status shows what would restore finality.")];
-    }
-    let membership = &*status.membership;
-    let mut steps = Vec::new();
-    let online: BTreeSet<_> = status.connected_validators.iter().copied().chain(status.validator).collect();
-    let working: BTreeSet<_> = online.iter().copied().filter(|id| !status.silent_validators.contains(id)).collect();
-    let is_dispute = votes.results.iter().any(|report| is_contested(votes, report));
-    let build_voting_step = |voters| {
-        build_step(format!(
-            "Enough validators are connected, but too few vote; each one's status has the cause. Votes from these \
-             operators are enough: {}.",
-            list_needed_operators(membership, &voters)
-        ))
-    };
-    if !can_form_quorum(membership, online.iter().copied()) {
-        steps.push(build_step(format!(
-            "The validators connected to this node cannot form a quorum. Restarting or reconnecting the validators of \
-             these operators is enough: {}.",
-            list_needed_operators(membership, &online)
-        )));
-    } else if !is_dispute && !can_form_quorum(membership, working.iter().copied()) {
-        steps.push(build_voting_step(working));
-    }
-    for report in votes.results.iter().filter(|report| report.result.is_some() && !has_failed_check(status, report)) {
-        let voters: BTreeSet<_> = report.validators.iter().copied().collect();
-        if is_contested(votes, report) {
-            steps.push(build_swap_step(membership, votes, report));
-        } else if report.evaluation.lacks_only_independence() {
-            steps.push(build_step(format!(
-                "More voters must cross-check with a second implementation. Check `executors` in their status, and \
-                 replace a faulty cross-check with `qledger swap --program`. {}.",
-                report.shortfalls.join("; ")
-            )));
-        } else if steps.is_empty() && !can_form_quorum(membership, voters.iter().copied()) {
-            steps.push(build_voting_step(voters));
-        }
-    }
-    if is_dispute || status.violation.is_some() {
-        steps.push(build_step(
-            "To confirm which result is correct, replay the block on every executor, as the halt runbook describes.",
-        ));
-    }
-    if steps.is_empty() {
-        steps.push(build_step(
-            "Enough validators are connected, but they finalize no block. Check the status and the clock of each, and \
-             the connections between them.",
-        ));
-    }
-    steps
 }

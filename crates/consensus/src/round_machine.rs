@@ -216,6 +216,25 @@ impl RoundMachine {
         FailureCause::find_cause(votes, environment, proposer, self.round.was_proposal_overdue, is_silent)
     }
 
+    fn compute_max_block_age_ms(&self, work_ms: u64) -> u64 {
+        self.timeout_ms
+            .saturating_mul(PREVOTE_TIMEOUT_COUNT)
+            .min(self.timeouts.max_block_age_ms)
+            .saturating_add(work_ms)
+    }
+
+    /// The offsets of the wall clock from the monotonic clock with which C8 accepts this round's proposal of `time_ms`.
+    pub fn compute_accepted_offsets_ms(&self, time_ms: u64) -> Option<std::ops::RangeInclusive<i128>> {
+        let compute_offset_ms =
+            |unix_ms: u64, monotonic_ms: u64| i128::from(unix_ms).saturating_sub(monotonic_ms.into());
+        let is_lowest = time_ms == self.parent_time_ms.saturating_add(1);
+        let earliest_ms = if is_lowest { 0 } else { time_ms.saturating_sub(MAX_CLOCK_LEAD_MS) };
+        let latest_ms = time_ms.saturating_add(self.compute_max_block_age_ms(self.round.work_ms));
+        let arrival_ms = self.round.proposal_arrival_ms?;
+        let deadline_ms = self.compute_deadline_ms(PREVOTE_TIMEOUT_COUNT, self.round.work_ms).max(arrival_ms);
+        Some(compute_offset_ms(earliest_ms, deadline_ms)..=compute_offset_ms(latest_ms, arrival_ms))
+    }
+
     pub fn get_due_ms(&self) -> u64 {
         self.due_ms
     }
@@ -466,8 +485,7 @@ impl<E: Environment> Step<'_, E> {
             return true;
         }
         let unix_ms = self.environment.get_unix_ms();
-        let max_age_ms = self.machine.timeout_ms.saturating_mul(PREVOTE_TIMEOUT_COUNT);
-        let max_age_ms = max_age_ms.min(self.machine.timeouts.max_block_age_ms).saturating_add(self.work_ms);
+        let max_age_ms = self.machine.compute_max_block_age_ms(self.work_ms);
         // The extension covers only the time since the proposal's arrival, so a proposer cannot use it to backdate.
         let held_ms = self.machine.round.proposal_arrival_ms.map_or(0, |ms| self.deadlines.now_ms.saturating_sub(ms));
         let max_age_ms =

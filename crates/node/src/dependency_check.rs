@@ -1,12 +1,13 @@
 //! The part of `qledger node check` that uses the node's dependencies as a running node would.
 
 use anyhow::{Context, Result};
-use qledger_execution::{ExecutorProcess, Program};
+use qledger_execution::Program;
 use qledger_types::Genesis;
 use rustix::fs::Access;
 
 use crate::Config;
 use crate::key_file::open_tested_key;
+use crate::program_check::check_program;
 use crate::signer::RemoteSigner;
 
 /// Signs with the key or connects to the signer, and starts each executor in its sandbox. `is_built_in` selects the
@@ -26,13 +27,13 @@ pub fn check_dependencies(config: &Config, genesis: &Genesis, is_built_in: impl 
     for name in genesis.implementations.iter().filter(|name| is_built_in(name)) {
         programs.entry(name.clone()).or_insert_with(|| Program::from_binary(current_binary.clone(), name));
     }
+    let membership = genesis.build_membership();
     programs.iter().try_for_each(|(name, program)| {
-        ExecutorProcess::start(program, &chain_id, 1, None)
-            .and_then(|process| process.check_name(name, &genesis.implementations))
-            .with_context(|| {
-                format!(
-                    "executor {name} does not start in its sandbox, which needs the landlock_* and seccomp system calls"
-                )
-            })
+        check_program(program, &chain_id, &membership, name).map(drop).with_context(|| {
+            format!(
+                "executor {name} does not start in its sandbox, which needs the landlock_* and seccomp system calls, or does \
+                 not match the genesis"
+            )
+        })
     })
 }

@@ -24,13 +24,17 @@ struct DisputeFile {
 
 /// Differs once the operator has configured another program or installed another build.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
-struct ProgramIdentity {
+pub struct ProgramIdentity {
     implementation: ImplementationId,
-    program: Program,
+    pub program: Program,
     length_and_time: Option<(u64, SystemTime)>,
 }
 
-fn identify_program(node: &Node, membership: &Membership, implementation: ImplementationId) -> Option<ProgramIdentity> {
+pub fn identify_program(
+    node: &Node,
+    membership: &Membership,
+    implementation: ImplementationId,
+) -> Option<ProgramIdentity> {
     let program = node.programs.get_program(membership.implementations.get(usize::from(implementation))?);
     let length_and_time = program.path.metadata().and_then(|metadata| Ok((metadata.len(), metadata.modified()?))).ok();
     Some(ProgramIdentity { implementation, program, length_and_time })

@@ -28,6 +28,7 @@ pub mod key_file;
 mod logging;
 mod metrics;
 mod node;
+mod program_check;
 mod programs;
 mod run;
 mod session;

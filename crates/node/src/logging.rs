@@ -84,6 +84,9 @@ pub fn log_report(node: &Node, report: &Report) {
             warn!(implementation, "a standing swap has promoted a cross-check executor");
         }
         Report::StandingSwap { target: None } => info!("the standing swap has ended"),
+        Report::SwapRevoked => {
+            error!("a new operator key has revoked the unrecorded swap; run `qledger swap` with that key")
+        }
         Report::InvalidStandingSwap { implementation } => {
             error!(implementation, "replica.standing_swap has no valid signature; run `qledger swap standing` again");
         }

@@ -47,12 +47,17 @@ fn compute_supermajority_stake(total_stake: u64) -> u64 {
     (total_stake.saturating_mul(2) / 3).saturating_add(1)
 }
 
-/// The least stake among the distinct `live` validators whose silence stops finality, or 0 if they are no quorum.
-pub fn compute_live_margin(membership: &Membership, live: impl IntoIterator<Item = ValidatorId>) -> u64 {
-    let (live_stakes, total_stake) = (sum_by_implementation(membership, live), membership.sum_stake());
-    let supermajority_margin =
-        live_stakes.iter().sum::<u64>().saturating_add(1).saturating_sub(compute_supermajority_stake(total_stake));
-    let mut margins: Vec<u64> = (list_implementation_stakes(membership).into_iter().zip(live_stakes))
+pub(crate) fn compute_supermajority_margin(live_stake: u64, total_stake: u64) -> u64 {
+    live_stake.saturating_add(1).saturating_sub(compute_supermajority_stake(total_stake))
+}
+
+/// For each implementation, the least stake among the `live` validators without which it no longer agrees.
+pub(crate) fn list_implementation_margins(
+    membership: &Membership,
+    live: impl IntoIterator<Item = ValidatorId>,
+) -> Vec<u64> {
+    let total_stake = membership.sum_stake();
+    (list_implementation_stakes(membership).into_iter().zip(sum_by_implementation(membership, live)))
         .map(|(stake, live_stake)| {
             live_stake.saturating_add(1).saturating_sub(compute_agreeing_stake(
                 &membership.parameters,
@@ -60,11 +65,22 @@ pub fn compute_live_margin(membership: &Membership, live: impl IntoIterator<Item
                 total_stake,
             ))
         })
-        .collect();
+        .collect()
+}
+
+/// The least stake without which fewer than `required_count` of the implementations with these `margins` agree.
+pub(crate) fn compute_agreement_margin(mut margins: Vec<u64>, required_count: u8) -> u64 {
     margins.sort_unstable();
-    let silenced_count =
-        margins.len().saturating_add(1).saturating_sub(membership.parameters.min_implementations.into());
-    supermajority_margin.min(margins.into_iter().take(silenced_count).sum())
+    let silenced_count = margins.len().saturating_add(1).saturating_sub(required_count.into());
+    margins.into_iter().take(silenced_count).sum()
+}
+
+/// The least stake among the distinct `live` validators whose silence stops finality, or 0 if they are no quorum.
+pub fn compute_live_margin(membership: &Membership, live: impl IntoIterator<Item = ValidatorId>) -> u64 {
+    let live = Vec::from_iter(live);
+    let margins = list_implementation_margins(membership, live.iter().copied());
+    compute_supermajority_margin(membership.sum_validator_stakes(live), membership.sum_stake())
+        .min(compute_agreement_margin(margins, membership.parameters.min_implementations))
 }
 
 /// `membership` must allow a quorum.

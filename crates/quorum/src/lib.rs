@@ -10,6 +10,7 @@ mod cross_check;
 mod minimal;
 mod round_certificate;
 mod rule;
+mod voter_model;
 
 pub use analysis::*;
 pub use certificate::*;
@@ -17,3 +18,4 @@ pub use cross_check::*;
 pub use minimal::*;
 pub use round_certificate::*;
 pub use rule::*;
+pub use voter_model::*;

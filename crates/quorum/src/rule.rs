@@ -1,7 +1,7 @@
 //! The one function that decides whether votes form a quorum.
 
 use qledger_types::{
-    ImplementationId, ImplementationSet, MAX_IMPLEMENTATIONS, Membership, Parameters, ValidatorId, Vote,
+    Declaration, ImplementationId, ImplementationSet, MAX_IMPLEMENTATIONS, Membership, Parameters, ValidatorId, Vote,
 };
 use serde::{Deserialize, Serialize};
 
@@ -11,7 +11,7 @@ use crate::analysis::sum_by_implementation;
 pub const IMPLEMENTATION_FLOOR_DIVISOR: u64 = 50;
 
 /// The least number of other implementations that must agree for a standing vote to count (SW1).
-const MIN_STANDING_IMPLEMENTATIONS: u8 = 3;
+pub(crate) const MIN_STANDING_IMPLEMENTATIONS: u8 = 3;
 
 pub fn is_supermajority(stake: u64, total_stake: u64) -> bool {
     3 * u128::from(stake) > 2 * u128::from(total_stake)
@@ -45,6 +45,15 @@ impl Voter {
     /// The most that `validator` could contribute without a swap: it attests every implementation.
     pub fn assume_best_case(validator: ValidatorId) -> Self {
         Self { validator, declared_implementation: None, is_standing: false, attested: ImplementationSet(u8::MAX) }
+    }
+
+    /// Like [`Self::assume_best_case`], for a vote that carries `declaration`.
+    pub fn assume_declared(validator: ValidatorId, declaration: Option<Declaration>) -> Self {
+        Self {
+            declared_implementation: declaration.map(|declaration| declaration.implementation),
+            is_standing: declaration.is_some_and(|declaration| declaration.is_standing()),
+            ..Self::assume_best_case(validator)
+        }
     }
 }
 

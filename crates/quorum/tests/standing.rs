@@ -53,3 +53,19 @@ fn every_quorum_with_standing_votes_is_also_one_of_plain_votes() {
     }
     assert!(standing_quorum_count > 0);
 }
+
+#[test]
+fn test_bug_605_margin_counts_standing_swaps() {
+    let membership = build_genesis(&DEFAULT_STAKES, Hash::ZERO, 1).build_membership();
+    let (declaration, empty) = (Declaration::build_standing(0, 3), ImplementationSet(0));
+    let states = [SwapState { validator: 0, declaration: Some(declaration), contradicted: empty, unusable: empty }];
+    let standing = qledger_quorum::VoterModel::new(&membership, &[], &states);
+    assert_eq!(standing.compute_margin(&(0..4).collect()), membership.validators[3].stake / 3 + 1);
+    for swap in (0..4).flat_map(|validator| (0..4).map(move |target| Some((validator, target)))).chain([None]) {
+        let model = standing.apply_swaps(swap);
+        for mask in 0..16 {
+            let live = (0..4).filter(|id| mask >> id & 1 == 1).collect();
+            assert_eq!(model.compute_margin(&live) > 0, model.can_form_quorum(&live), "{swap:?}, {live:?}");
+        }
+    }
+}

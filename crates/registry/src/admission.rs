@@ -89,12 +89,7 @@ struct Readiness<'a> {
 impl Readiness<'_> {
     /// It attests every implementation, because a validator starts the cross-checks that a quorum needs (C23).
     fn find_voter(&self, id: ValidatorId) -> Option<Voter> {
-        let declaration = self.nodes.get(&id)?.declaration;
-        Some(Voter {
-            declared_implementation: declaration.map(|declaration| declaration.implementation),
-            is_standing: declaration.is_some_and(|declaration| declaration.is_standing()),
-            ..Voter::assume_best_case(id)
-        })
+        Some(Voter::assume_declared(id, self.nodes.get(&id)?.declaration))
     }
 
     /// Returns the number of selected validators, and the first names.

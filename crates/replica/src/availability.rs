@@ -25,6 +25,8 @@ pub enum VotingError {
     ExecutorStarting,
     #[error("its executor is restarting")]
     ExecutorRestarting,
+    #[error("its clock is wrong, or proposals reach it too late: it would refuse the time of most recent blocks")]
+    WrongClock,
     #[error("it has restarted, and may sign only in a later round")]
     ClosedRound,
 }
@@ -40,6 +42,7 @@ pub(crate) fn find_voting_error(replica: &Replica) -> Option<VotingError> {
         Some(status) if status.state == State::Recovering => VotingError::Recovering,
         Some(status) if status.state == State::Abstaining => VotingError::Abstaining,
         _ if !execution.can_vote() => VotingError::ExecutorStarting,
+        _ if replica.clock_check.is_clock_wrong(context.now) => VotingError::WrongClock,
         _ if !execution.is_primary_ready() => VotingError::ExecutorRestarting,
         Some(status) if !status.can_sign(status.height, status.round) => VotingError::ClosedRound,
         _ => return None,
@@ -72,13 +75,10 @@ pub(crate) fn must_announce_readiness(replica: &Replica) -> bool {
 
 pub(crate) fn list_ready_nodes(replica: &Replica, silent_validators: &[ValidatorId]) -> Vec<ReadyNode> {
     let Replica { context, execution, upgrades, .. } = replica;
-    let own =
-        (&context.public_key, context.tip.height, execution.is_diverged(), execution.get_vote_declaration(context));
-    let peers = context.peers.list_all().map(|(key, peer)| {
-        let declaration = context.peers.get_latest_vote(key).and_then(|vote| vote.declaration.as_ref());
-        (key, peer.finalized_height, peer.is_diverged, declaration)
-    });
-    let nodes = peers.chain([own]).filter_map(|(key, height, is_diverged, declaration)| {
+    let own = (&context.public_key, context.tip.height, execution.is_diverged(), replica.build_swap_state());
+    let peers =
+        context.peers.list_all().map(|(key, peer)| (key, peer.finalized_height, peer.is_diverged, peer.swap_state));
+    let nodes = peers.chain([own]).filter_map(|(key, height, is_diverged, swap_state)| {
         let is_ready = match context.peers.get_validator_id(key) {
             Some(id) => !is_diverged && !silent_validators.contains(&id),
             None => {
@@ -87,7 +87,7 @@ pub(crate) fn list_ready_nodes(replica: &Replica, silent_validators: &[Validator
                     && context.peers.get_peer(key).map_or_else(|| can_vote(replica), |peer| !peer.cannot_vote)
             }
         };
-        let declaration = declaration.map(|declaration| declaration.content);
+        let declaration = swap_state.and_then(|state| state.declaration);
         is_ready.then(|| ReadyNode { key: *key, declaration, rule_support: upgrades.get_support(context, key) })
     });
     nodes.collect()

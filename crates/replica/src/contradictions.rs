@@ -6,9 +6,11 @@
 use std::collections::BTreeSet;
 
 use qledger_quorum::{Evaluation, Voter, evaluate_quorum};
-use qledger_types::{Certificate, ImplementationId, Membership};
+use qledger_types::{Certificate, ImplementationId, Membership, ValidatorId};
 
-use crate::VoteSummary;
+use crate::context::Context;
+use crate::execution::Execution;
+use crate::{ExecutorState, VoteSummary};
 
 #[derive(Default)]
 pub(crate) struct Contradictions {
@@ -38,6 +40,23 @@ impl Contradictions {
             let sets = std::mem::take(&mut self.disputing_sets).into_iter();
             self.contradicted.extend(sets.filter(|set| set.is_disjoint(&agreeing)).flatten());
         }
+    }
+
+    /// Call this before a swap or a retry discards a contradicted executor.
+    pub fn record_executors(&mut self, execution: &Execution) {
+        let statuses = execution.list_statuses().into_iter();
+        self.contradicted.extend(
+            statuses.filter(|status| status.state == ExecutorState::Contradicted).map(|status| status.implementation),
+        );
+    }
+
+    /// Whether this node, or `validator` itself, has seen that validator's registered implementation contradicted.
+    pub fn is_registered_contradicted(&self, context: &Context, validator: ValidatorId) -> bool {
+        context.get_membership().get_active(validator).is_some_and(|entry| {
+            let announced = context.peers.get_peer(&entry.key).and_then(|peer| peer.swap_state);
+            self.contradicted.contains(&entry.implementation)
+                || announced.is_some_and(|state| state.contradicted.contains(entry.implementation))
+        })
     }
 
     pub fn add_contradicted(&mut self, implementations: Vec<ImplementationId>) {

@@ -13,6 +13,7 @@ use qledger_types::{
 
 use self::proposal_history::ProposalHistory;
 use crate::context::Context;
+use crate::contradictions::Contradictions;
 use crate::outbox::Outbox;
 use crate::replica::MAX_UNSYNCED_BLOCKS;
 use crate::{Effect, Report};
@@ -223,12 +224,30 @@ impl EvidencePool {
     }
 
     /// The pending operations that fit one block and are valid one after another. Of the changes, that is the latest.
-    pub fn select_operations(&self, context: &Context) -> Vec<Operation> {
-        let mut membership = Membership::clone(context.get_membership());
-        let mut byte_count = size_of::<u32>();
+    pub fn select_operations(&self, context: &Context, contradictions: &Contradictions) -> Vec<Operation> {
         let mut candidates = Vec::from_iter(&self.operations);
         candidates.chunk_by_mut(|(left, _), (right, _)| left.is_change() && right.is_change()).for_each(<[_]>::reverse);
-        let selected = candidates.into_iter().map(|(_, operation)| operation).filter(|operation| {
+        let selected = self.filter_operations(context, candidates.into_iter().map(|(_, operation)| operation));
+        if !selected.iter().any(|operation| matches!(operation, Operation::Change(_))) {
+            return selected;
+        }
+        // SW6: a new operator key would revert a swap from a faulty executor, so that goes first if it displaces nothing.
+        let is_omitted = |operation: &&Operation| {
+            matches!(operation, Operation::Declaration(swap) if contradictions.is_registered_contradicted(context, swap.validator))
+                && !selected.contains(operation)
+        };
+        let extended = self.filter_operations(context, self.operations.values().filter(is_omitted).chain(&selected));
+        if extended.ends_with(&selected) { extended } else { selected }
+    }
+
+    fn filter_operations<'a>(
+        &self,
+        context: &Context,
+        candidates: impl Iterator<Item = &'a Operation>,
+    ) -> Vec<Operation> {
+        let mut membership = Membership::clone(context.get_membership());
+        let mut byte_count = size_of::<u32>();
+        let selected = candidates.filter(|operation| {
             let next_count = byte_count.saturating_add(encode(operation).len());
             let is_selected =
                 next_count <= MAX_OPERATION_BYTES && self.try_operation(context, &mut membership, operation).is_ok();

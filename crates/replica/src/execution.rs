@@ -4,6 +4,7 @@ mod candidates;
 mod differences;
 mod executors;
 mod planning;
+mod programs;
 mod standing_swaps;
 mod swaps;
 #[cfg(test)]
@@ -35,6 +36,8 @@ pub(crate) struct Execution {
     declaration: Option<Signed<Declaration>>,
     is_declaration_revoked: bool,
     standing: StandingState,
+    /// The latest [`crate::Event::ProgramChecked`] of each implementation.
+    pub program_versions: std::collections::BTreeMap<ImplementationId, Option<u16>>,
     first_difference: Option<qledger_types::FirstDifference>,
 }
 
@@ -92,11 +95,8 @@ impl Execution {
         self.executors.record_outdated(executor);
     }
 
-    pub fn get_rule_support(&self) -> qledger_types::RuleSupport {
-        self.executors.get_rule_support()
-    }
-
     pub fn record_ready(&mut self, executor: ExecutorId) {
+        self.program_versions.remove(&executor.implementation);
         self.executors.record_ready(executor);
     }
 

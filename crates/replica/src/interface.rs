@@ -233,6 +233,11 @@ pub enum Event {
         executor: ExecutorId,
         height: Height,
     },
+    /// The node has started this implementation's program as a test. `rule_version` is `None` if that failed.
+    ProgramChecked {
+        implementation: ImplementationId,
+        rule_version: Option<u16>,
+    },
     /// The operator installed another program for this implementation.
     ProgramReplaced(ImplementationId),
     /// An operator's swap. That of another validator is relayed. Check the own one first with
@@ -356,6 +361,8 @@ pub enum Report {
     StandingSwap {
         target: Option<ImplementationId>,
     },
+    /// The operator key was replaced before a block recorded the swap that it signed.
+    SwapRevoked,
     /// `standing_swap.signatures` lacks a valid signature of the current operator key for `implementation`.
     InvalidStandingSwap {
         implementation: ImplementationId,

@@ -9,6 +9,7 @@
 mod availability;
 mod block_sync;
 mod budgets;
+mod clock_check;
 mod consensus;
 mod context;
 mod contradictions;

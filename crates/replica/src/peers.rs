@@ -16,6 +16,10 @@ pub(crate) struct Peer {
     /// The round of its lock at that height, from a recovery statement.
     pub lock_round: Option<Round>,
     pub is_diverged: bool,
+    /// A peer that does not serve this node's key may keep the connection, but sends no message (N17).
+    pub has_sent_message: bool,
+    /// From its last status, unchecked.
+    pub swap_state: Option<qledger_types::SwapState>,
     /// The height of its last `ProposerReady`.
     pub proposer_ready_height: Height,
     /// Its last status denied `can_vote`.

@@ -11,10 +11,11 @@ mod swaps;
 
 use std::sync::Arc;
 
-use qledger_types::{Declaration, Message, Operation, Rejoin, Signed};
+use qledger_types::{Declaration, Message, Operation, Rejoin, Signed, SwapState};
 
 use crate::block_sync::BlockSync;
 use crate::budgets::Budgets;
+use crate::clock_check::ClockCheck;
 use crate::consensus::Consensus;
 use crate::context::Context;
 use crate::contradictions::Contradictions;
@@ -50,14 +51,15 @@ pub struct Replica {
     pub(crate) fork_detector: ForkDetector,
     read_barrier: ReadBarrier,
     pub(crate) contradictions: Contradictions,
+    pub(crate) clock_check: ClockCheck,
     pub(crate) diagnoses: Diagnoses,
     pub(crate) upgrades: Upgrades,
     budgets: Budgets,
     round_trips: RoundTrips,
     /// A round has started since the deferred messages were last handled.
     has_new_round: bool,
-    /// The values of `is_diverged` and `can_vote` in the last `PeerStatus` broadcast.
-    announced_health: (bool, bool),
+    /// The values of `is_diverged`, `can_vote` and `swap_state` in the last `PeerStatus` broadcast.
+    announced_health: (bool, bool, Option<SwapState>),
     /// The earliest time at which a lag prompts the next status broadcast.
     next_lag_status_ms: u64,
 }
@@ -102,7 +104,8 @@ impl Replica {
             budgets,
             round_trips: RoundTrips::default(),
             has_new_round: false,
-            announced_health: (false, false),
+            announced_health: (false, false, None),
+            clock_check: ClockCheck::default(),
             next_lag_status_ms: 0,
             context,
             outbox,
@@ -242,7 +245,11 @@ impl Replica {
             }
             Event::ExecutorFailed { executor, reason } => self.execution.record_failure(context, executor, reason),
             Event::ExecutorContradicted { executor, height } => {
-                self.execution.contradict_executor(outbox, executor, height)
+                self.execution.contradict_executor(outbox, executor, height);
+                self.contradictions.record_executors(&self.execution);
+            }
+            Event::ProgramChecked { implementation, rule_version } => {
+                self.execution.program_versions.insert(implementation, rule_version);
             }
             Event::ProgramReplaced(implementation) => {
                 self.contradictions.forget_implementation(implementation);
@@ -285,12 +292,17 @@ impl Replica {
         let next_prevote_round = self.consensus.get_round().saturating_add(self.consensus.has_prevoted(context).into());
         self.evidence.send_unattached_proposals(context, outbox, next_prevote_round);
         let has_idle_lane = self.mempool.advance_lanes(context, outbox, &round, self.recovery.is_caught_up());
-        self.upgrades.announce_support(context, outbox, self.execution.get_rule_support());
+        self.upgrades.announce_support(context, outbox, self.execution.get_rule_support(context));
         self.diagnoses.announce_own(context, outbox, self.execution.build_diagnosis(context.get_height()));
         let is_stalled = self.consensus.repeat_messages(context, outbox);
-        let health = (self.execution.is_diverged(), crate::availability::can_vote(self));
-        if std::mem::replace(&mut self.announced_health, health) != health || has_idle_lane || is_stalled {
+        let health = (self.execution.is_diverged(), crate::availability::can_vote(self), self.build_swap_state());
+        let previous_health = std::mem::replace(&mut self.announced_health, health);
+        if previous_health != health || has_idle_lane || is_stalled {
             self.outbox.broadcast_message(self.build_status_message());
+        }
+        if previous_health.2 != health.2 {
+            let status = self.build_status_message();
+            self.context.peers.list_observers().for_each(|observer| self.outbox.send_message(observer, status.clone()));
         }
         let bound = self.signer.get_status().and_then(|status| status.precommit_height);
         self.read_barrier.advance_barriers(&self.context, &mut self.outbox, bound);

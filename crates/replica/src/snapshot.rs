@@ -1,8 +1,10 @@
 //! Builds [`ReplicaStatus`].
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use qledger_signer::State;
+use qledger_types::{Declaration, SwapState};
 
 use crate::availability::{find_voting_error, list_ready_nodes, list_silent_validators};
 use crate::{NodeState, Now, Replica, ReplicaStatus};
@@ -40,6 +42,8 @@ pub(crate) fn build_status(replica: &Replica, now: Now) -> ReplicaStatus {
     let disputed =
         current_votes.results.first().filter(|_| votes.get_valid().is_some() || votes.get_disputed().is_some());
     let silent_validators = list_silent_validators(replica);
+    let swap_states = list_swap_states(replica);
+    let connected = context.peers.list_validators().filter(|(_, _, peer)| peer.has_sent_message);
     ReplicaStatus {
         state,
         is_caught_up,
@@ -54,14 +58,17 @@ pub(crate) fn build_status(replica: &Replica, now: Now) -> ReplicaStatus {
         is_abstaining: context.validator.is_some() && is_abstaining,
         voting_error: find_voting_error(replica),
         executors: execution.list_statuses(),
-        connected_validators: collect_sorted(context.peers.list_validators().map(|(_, id, _)| id)),
+        connected_validators: collect_sorted(connected.map(|(_, id, _)| id)),
         diverged_validators: collect_sorted(diverged.chain(own_id)),
         ready_nodes: list_ready_nodes(replica, &silent_validators),
         silent_validators,
-        contradicted_implementations: list_contradicted(replica),
+        contradicted_implementations: replica.contradictions.list_contradicted().collect(),
         diagnoses: replica.diagnoses.list_current(context),
         violation: execution.get_violation().map(String::from),
-        declarations: evidence.list_declarations().collect(),
+        declarations: list_pending_declarations(replica, &swap_states),
+        swap_states,
+        is_swap_revoked: execution.is_swap_revoked(context),
+        program_versions: execution.program_versions.clone(),
         backlog_count: mempool.get_backlog_count(),
         intake_capacity: mempool.compute_intake_capacity(context),
         disputed_block: disputed.and_then(|support| execution.get_request(&support.block_hash).cloned()),
@@ -85,13 +92,25 @@ impl Replica {
     }
 }
 
-fn list_contradicted(replica: &Replica) -> Vec<qledger_types::ImplementationId> {
-    let executors = replica.execution.list_statuses().into_iter();
-    let local = executors.filter(|status| status.state == crate::ExecutorState::Contradicted);
-    let mut ids =
-        collect_sorted(local.map(|status| status.implementation).chain(replica.contradictions.list_contradicted()));
-    ids.dedup();
-    ids
+/// A validator's announcement counts only for itself.
+fn list_swap_states(replica: &Replica) -> Vec<SwapState> {
+    let implementation_count = replica.context.get_membership().implementations.len();
+    let announced = replica.context.peers.list_validators().filter_map(|(_, id, peer)| {
+        let is_valid =
+            |swap: Declaration| swap.validator == id && usize::from(swap.implementation) < implementation_count;
+        peer.swap_state.filter(|state| state.validator == id && state.declaration.is_none_or(is_valid))
+    });
+    let mut states = Vec::from_iter(announced.chain(replica.build_swap_state()));
+    states.sort_unstable_by_key(|state| state.validator);
+    states
+}
+
+/// An observer gets no votes, and in a halt a validator may sign none, so the announced swaps count too.
+fn list_pending_declarations(replica: &Replica, states: &[SwapState]) -> Vec<Declaration> {
+    let announced = states.iter().filter_map(|state| state.declaration);
+    let later = announced.filter(|declaration| replica.evidence.is_new_declaration(&replica.context, declaration));
+    let declarations = replica.evidence.list_declarations().chain(later);
+    BTreeMap::from_iter(declarations.map(|declaration| (declaration.validator, declaration))).into_values().collect()
 }
 
 fn collect_sorted<T: Ord>(items: impl Iterator<Item = T>) -> Vec<T> {

@@ -66,14 +66,21 @@ pub struct ReplicaStatus {
     /// `None` for a validator that votes, and for an observer.
     pub voting_error: Option<crate::VotingError>,
     pub executors: Vec<ExecutorStatus>,
+    /// Those that have sent a message on their current connection.
     pub connected_validators: Vec<ValidatorId>,
     pub diverged_validators: Vec<ValidatorId>,
     /// Validators that say that they cannot vote, or have neither prevoted nor said otherwise at the last ten heights.
     pub silent_validators: Vec<ValidatorId>,
     /// Among this node and its connected peers.
     pub ready_nodes: Vec<qledger_types::ReadyNode>,
-    /// Swaps seen in votes and not yet recorded on chain.
+    /// Swaps seen in votes or announced by their validators, and not yet recorded on chain.
     pub declarations: Vec<Declaration>,
+    /// Of this node and the connected validators, unless empty.
+    pub swap_states: Vec<qledger_types::SwapState>,
+    /// The operator key was replaced before a block recorded this validator's swap.
+    pub is_swap_revoked: bool,
+    /// The latest [`crate::Event::ProgramChecked`] of each implementation.
+    pub program_versions: BTreeMap<ImplementationId, Option<u16>>,
     /// Those that lost a dispute or contradicted a certificate, since this node replaced their program.
     pub contradicted_implementations: Vec<ImplementationId>,
     /// What each validator, this one included, has found out at the current height.

@@ -82,8 +82,14 @@ impl Fixture {
 
     /// Returns the heights that the replica then requests from `peer`.
     fn claim_height(&mut self, peer: PublicKey, finalized_height: Height) -> Vec<Height> {
-        let status =
-            PeerStatus { finalized_height, round: 0, lane_head: LaneTip::EMPTY, is_diverged: false, can_vote: false };
+        let status = PeerStatus {
+            finalized_height,
+            round: 0,
+            lane_head: LaneTip::EMPTY,
+            is_diverged: false,
+            can_vote: false,
+            swap_state: None,
+        };
         let select_height = |effect| match effect {
             Effect::FetchBlock { peer: asked, height } if asked == peer => Some(height),
             _ => None,

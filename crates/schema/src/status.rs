@@ -191,8 +191,11 @@ pub struct HaltReport {
     pub next_steps: Vec<NextStep>,
     /// The texts of `next_steps`.
     pub remedies: Vec<String>,
-    /// Swaps seen in votes and not yet recorded on chain.
+    /// Swaps seen in votes or announced by their validators, and not yet recorded on chain.
     pub declarations: Vec<Declaration>,
+    /// What this node and the connected validators announce, standing swaps included. Empty ones are omitted.
+    #[serde(default)]
+    pub swap_states: Vec<qledger_types::SwapState>,
     /// The ids of those that a certificate has contradicted, since this node replaced their program.
     #[serde(default)]
     pub contradicted_implementations: Vec<ImplementationId>,

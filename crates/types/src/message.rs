@@ -28,8 +28,10 @@ pub struct PeerStatus {
     /// The head of the sender's own lane.
     pub lane_head: LaneTip,
     pub is_diverged: bool,
-    /// The sender's signer and primary executor work. Only reports use it.
+    /// The sender's signer, clock and primary executor work. Only reports use it.
     pub can_vote: bool,
+    /// `None` if it would be empty.
+    pub swap_state: Option<crate::SwapState>,
 }
 
 /// The head of one lane as the sender holds it. It is small, because a proposer may receive one per lane and validator.

@@ -82,17 +82,29 @@ pub struct RuleSettings {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
 pub struct RuleSupport {
     pub rule_version: u16,
-    /// Its primary and cross-check executors.
+    /// Its primary and cross-check executors, including those that it would start on demand.
     pub running: ImplementationSet,
-    /// Those of them that are ready and implement that version.
+    /// Those of them that implement that version, and are ready or not started.
     pub supporting: ImplementationSet,
+}
+
+/// What a validator announces about its swap and its possible targets. It is unsigned, so only reports and tools use it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct SwapState {
+    pub validator: crate::ValidatorId,
+    /// The unrecorded or standing swap that its next vote carries.
+    pub declaration: Option<crate::Declaration>,
+    /// The implementations that it has seen contradicted, since it replaced their program.
+    pub contradicted: ImplementationSet,
+    /// The implementations whose program on its node does not start or lacks the chain's rule version.
+    pub unusable: ImplementationSet,
 }
 
 /// A validator that votes, or an observer that has caught up and would vote if a change added it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ReadyNode {
     pub key: crate::PublicKey,
-    /// The swap in its latest vote.
+    /// The swap that its next vote carries.
     pub declaration: Option<crate::Declaration>,
     /// Announced only while the chain runs older rules.
     pub rule_support: Option<RuleSupport>,

@@ -136,6 +136,12 @@ fn list_status_messages() -> Vec<Message> {
             lane_head: LANE_TIP,
             is_diverged: true,
             can_vote: false,
+            swap_state: Some(qledger_types::SwapState {
+                validator: 1,
+                declaration: None,
+                contradicted: ImplementationSet(2),
+                unusable: ImplementationSet(4),
+            }),
         }),
         Message::ResendRequest,
         Message::Rejoin(sign_content(qledger_types::Rejoin { validator: VALIDATOR, height: HEIGHT })),

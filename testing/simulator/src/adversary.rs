@@ -113,8 +113,14 @@ impl World {
         let finalized_height = self.checker.get_tip().height + select_item(&mut self.rng, &[0, 0, 1, 1 << 40]);
         let first_round = select_item(&mut self.rng, &[1, 1000, Round::MAX - FLOOD_VOTE_COUNT + 1]);
         let lane_head = LaneTip { sequence: select_item(&mut self.rng, &[0, 1000, u64::MAX]), hash: Hash::ZERO };
-        let status =
-            PeerStatus { finalized_height, round: first_round, lane_head, is_diverged: false, can_vote: false };
+        let status = PeerStatus {
+            finalized_height,
+            round: first_round,
+            lane_head,
+            is_diverged: false,
+            can_vote: false,
+            swap_state: None,
+        };
         let mut messages = vec![Rc::new(Message::Status(status))];
         for round in first_round..=first_round + (FLOOD_VOTE_COUNT - 1) {
             let (height, validator) = (finalized_height + 1, self.nodes[node].validator);

@@ -235,7 +235,9 @@ impl World {
                 require!(is_possible, "node {node} reports its own vote at height {height} as foreign");
                 return Ok(());
             }
-            Report::SignerRefused(_) | Report::FirstVote { .. } | Report::Stage { .. } => return Ok(()),
+            Report::SignerRefused(_) | Report::SwapRevoked | Report::FirstVote { .. } | Report::Stage { .. } => {
+                return Ok(());
+            }
         };
         self.coverage.increment_count(counter);
         Ok(())

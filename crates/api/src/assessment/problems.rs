@@ -17,11 +17,17 @@ const FOLLOWING_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const ARCHIVE_MESSAGE: &str = "archiving keeps failing, so the disk may fill. The node's log has the cause";
 const NO_PEER_MESSAGE: &str = "the node reaches no validator. Check its connections. A key that is not in the registry \
                                is admitted only by validators that list it in network.observers_file";
+const UNSERVED_MESSAGE: &str = "the node has connections, but no validator sends it messages. Its key may have been \
+                                removed from the registry or from their network.observers_file";
+const REVOKED_SWAP_MESSAGE: &str = "the validator runs its former implementation again, because its operator key was \
+                                    replaced before a block recorded its swap. Run `qledger swap` with the new key";
 
 impl From<VotingError> for ApiError {
     fn from(error: VotingError) -> Self {
-        let needs_repair =
-            matches!(error, VotingError::SignerUnavailable | VotingError::KeyFailure | VotingError::Diverged);
+        let needs_repair = matches!(
+            error,
+            VotingError::SignerUnavailable | VotingError::KeyFailure | VotingError::Diverged | VotingError::WrongClock
+        );
         let code = if needs_repair { ErrorCode::Unhealthy } else { ErrorCode::Syncing };
         Self::new(code, format!("the validator does not vote: {error}"))
     }
@@ -61,12 +67,17 @@ impl Context {
         if assessment.is_some_and(|assessment| assessment.state == NodeState::Forked) {
             return Some(FORK_MESSAGE.into());
         }
+        if assessment.is_some_and(|assessment| assessment.is_isolated && assessment.has_no_peer) && self.node.has_peer()
+        {
+            return Some(UNSERVED_MESSAGE.into());
+        }
         let Some(assessment) = assessment.filter(|assessment| assessment.reachable_stake > 0) else {
             return (!self.node.has_peer()).then(|| NO_PEER_MESSAGE.into());
         };
         let error = assessment.voting_error.map(ApiError::from).or(assessment.check_following().err());
         error
             .map(|error| error.0.error.message)
+            .or_else(|| assessment.is_swap_revoked.then(|| REVOKED_SWAP_MESSAGE.into()))
             .or_else(|| assessment.describe_observer_limit())
             .or_else(|| self.node.is_archive_failing().then(|| ARCHIVE_MESSAGE.into()))
     }

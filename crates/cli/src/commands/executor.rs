@@ -6,6 +6,7 @@ use std::process::ExitCode;
 use anyhow::{Result, ensure};
 use clap::ValueEnum;
 use qledger_execution::{Program, check_conformance};
+use qledger_types::RULE_VERSION;
 
 use crate::output::{convert_to_exit_code, print_line};
 
@@ -60,6 +61,13 @@ pub fn run_command(command: Command) -> Result<ExitCode> {
             }
             let passed_count = outcomes.iter().filter(|outcome| outcome.failure.is_none()).count();
             print_line!("{passed_count} of {} vectors passed", outcomes.len());
+            let tested_version = outcomes.iter().map(|outcome| outcome.rule_version).max().unwrap_or(RULE_VERSION);
+            if passed_count == outcomes.len() && tested_version < RULE_VERSION {
+                print_line!(
+                    "The program implements only rule version {tested_version} of {RULE_VERSION}. The later versions' \
+                     vectors were skipped, and a node whose chain has a later version refuses the program."
+                );
+            }
             Ok(convert_to_exit_code(passed_count == outcomes.len()))
         }
     }

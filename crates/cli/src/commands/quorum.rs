@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use qledger_quorum::{Analysis, analyze_membership, compute_live_margin, list_implementation_stakes};
+use qledger_quorum::{Analysis, VoterModel, analyze_membership, list_implementation_stakes};
 use qledger_registry::check_membership;
 use qledger_schema::HaltReport;
 use qledger_types::{
@@ -71,9 +71,14 @@ fn parse_fraction(text: &str) -> Result<Fraction> {
 }
 
 pub fn run_command(Command::Analyze(arguments): Command) -> Result<ExitCode> {
-    let (mut membership, voters) = load_validators(&arguments)?;
+    let (mut membership, report) = load_validators(&arguments)?;
     membership.parameters = arguments.policy.override_parameters(membership.parameters, None);
     check_membership(&membership)?;
+    let model = match &report {
+        Some(report) => VoterModel::new(&membership, &report.declarations, &report.swap_states),
+        None => VoterModel::new(&membership, &[], &[]),
+    };
+    let voters = report.map(|report| list_voters(&membership, report));
     let mut live = voters.unwrap_or_else(|| membership.list_active().map(|(id, _)| id).collect());
     for name in &arguments.without {
         let has_name = |(_, validator): &(_, &Validator)| {
@@ -85,7 +90,7 @@ pub fn run_command(Command::Analyze(arguments): Command) -> Result<ExitCode> {
         live.retain(|id| !selected.contains(id));
     }
     let live_stake = live.iter().filter_map(|id| membership.get_active(*id)).map(|validator| validator.stake).sum();
-    let live_margin = compute_live_margin(&membership, live);
+    let live_margin = model.compute_margin(&live);
     if arguments.json {
         print_json(&serde_json::json!({
             "implementations": membership.implementations,
@@ -106,8 +111,8 @@ pub fn run_command(Command::Analyze(arguments): Command) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-/// Also returns the validators that vote, if the network is running.
-fn load_validators(arguments: &Arguments) -> Result<(Membership, Option<BTreeSet<ValidatorId>>)> {
+/// Also returns the halt report, if the network is running.
+fn load_validators(arguments: &Arguments) -> Result<(Membership, Option<HaltReport>)> {
     let network = &arguments.network;
     if !arguments.stake.is_empty() {
         return Ok((build_split(&arguments.stake)?, None));
@@ -119,8 +124,7 @@ fn load_validators(arguments: &Arguments) -> Result<(Membership, Option<BTreeSet
     let client = network.build_client(TIMEOUT)?;
     run_async(async {
         let membership = Membership::clone(&*client.get_recent_membership().await?);
-        let voters = list_voters(&membership, client.get_halt_report().await?);
-        Ok((membership, Some(voters)))
+        Ok((membership, Some(client.get_halt_report().await?)))
     })
 }
 

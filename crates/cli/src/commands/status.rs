@@ -160,6 +160,12 @@ fn print_halt_report(report: &HaltReport, network: &NetworkArguments) {
     if !report.declarations.is_empty() {
         print_line!("\n{} swaps are declared in votes, and not yet recorded on chain.", report.declarations.len());
     }
+    let declarations = report.swap_states.iter().filter_map(|state| state.declaration);
+    if let count @ 1.. = declarations.filter(|declaration| declaration.is_standing()).count() {
+        print_line!(
+            "\n{count} validators cast standing votes, which count only while three other implementations agree."
+        );
+    }
     if let Some(dispute) = report.disputes.iter().max_by_key(|dispute| dispute.height) {
         let count = report.disputes.len();
         print_line!("\nValidators disagreed about {count} finalized blocks. The latest is block {}:", dispute.height);

@@ -75,6 +75,10 @@ pub struct AdminStatus {
     /// Swaps seen in votes and not yet recorded on chain.
     pub declarations: Vec<Declaration>,
     #[serde(default)]
+    pub swap_states: Vec<qledger_types::SwapState>,
+    #[serde(default)]
+    pub silent_validators: Vec<ValidatorId>,
+    #[serde(default)]
     pub contradicted_implementations: Vec<ImplementationId>,
     pub backlog_count: u64,
     pub current_votes: VoteSummary,

@@ -6,11 +6,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use qledger_execution::ExecutorProcess;
 use qledger_registry::{
     AdmissionError, Authority, READINESS_POLL_INTERVAL, READINESS_TIMEOUT, check_operation_keys, check_readiness,
 };
-use qledger_replica::{Event, Replica, VotingError};
+use qledger_replica::{Event, ExecutorState, Replica, VotingError};
 use qledger_types::{ChangeAction, Declaration, Operation, Signed};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{UnixListener, UnixStream};
@@ -25,6 +24,7 @@ use super::{
 };
 use crate::inbox::Input;
 use crate::node::Node;
+use crate::program_check::check_program;
 
 const MAX_CONNECTIONS: usize = 16;
 const IO_TIMEOUT: Duration = Duration::from_secs(10);
@@ -163,25 +163,39 @@ async fn swap_executor(
     replacement: Option<ProgramReplacement>,
 ) -> Result<()> {
     ensure!(declaration.is_some() || replacement.is_some(), "a swap needs a declaration, a program or both");
-    let names = node.require_status()?.membership.implementations.clone();
+    let status = node.require_status()?;
+    let names = &status.membership.implementations;
     let mut replaced = None;
     if let Some(ProgramReplacement { implementation: name, program }) = replacement {
         let Some(id) = names.iter().position(|candidate| *candidate == name) else {
             bail!("implementation {name:?} is not registered; expected one of {names:?}");
         };
         ensure!(program.path.is_absolute(), "program path {} is not absolute", program.path.display());
-        let chain_id = node.chain_id;
-        // A program that cannot even start must not replace one that works.
-        let probe = move || {
-            ExecutorProcess::start(&program, &chain_id, 1, None)?.check_name(&name, &names)?;
-            anyhow::Ok((id as u8, name, program))
+        replaced = Some((id as u8, name, program));
+    }
+    let needs_check = |id: &u8| {
+        replaced.as_ref().is_none_or(|(replaced_id, ..)| replaced_id != id)
+            && !status
+                .executors
+                .iter()
+                .any(|executor| executor.implementation == *id && executor.state == ExecutorState::Ready)
+    };
+    let target = declaration.as_ref().map(|declaration| declaration.implementation).filter(needs_check);
+    let target = target
+        .and_then(|id| names.get(usize::from(id)).map(|name| (id, name.clone(), node.programs.get_program(name))));
+    let mut events = Vec::new();
+    // A program that cannot execute the next block must not replace one that works.
+    for (implementation, name, program) in replaced.clone().into_iter().chain(target) {
+        let (chain_id, membership) = (node.chain_id, status.membership.clone());
+        let check = move || {
+            check_program(&program, &chain_id, &membership, &name)
+                .with_context(|| format!("the node cannot run {name}"))
         };
-        replaced = Some(spawn_blocking(probe).await??);
+        events.push(Event::ProgramChecked { implementation, rule_version: Some(spawn_blocking(check).await??) });
     }
     let shared_node = node.clone();
     submit_events(node, move |replica| {
         declaration.iter().try_for_each(|declaration| replica.check_declaration(declaration))?;
-        let mut events = Vec::new();
         if let Some((id, name, program)) = replaced {
             shared_node.programs.replace_program(&name, program).map_err(|error| format!("{error:#}"))?;
             events.push(Event::ProgramReplaced(id));
@@ -214,6 +228,8 @@ fn build_status(node: &Node) -> Result<AdminStatus> {
         connected_validators: status.connected_validators,
         contradicted_implementations: status.contradicted_implementations,
         declarations: status.declarations,
+        swap_states: status.swap_states,
+        silent_validators: status.silent_validators,
         backlog_count: status.backlog_count,
         current_votes: status.current_votes,
     })

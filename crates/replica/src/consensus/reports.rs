@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use qledger_consensus::VoteKeeper;
 use qledger_quorum::{Voter, evaluate_quorum};
-use qledger_types::{Choice, ValidatorId, Vote};
+use qledger_types::{Choice, FinalizedBlock, ValidatorId, Vote};
 
 use super::Consensus;
 use crate::{ResultSupport, VoteSummary};
@@ -22,6 +22,13 @@ impl Consensus {
     pub fn list_conflicts(&self) -> Vec<VoteSummary> {
         let previous = self.previous_votes.as_ref().and_then(summarize_conflict);
         self.history.list_conflicts(self.votes.get_height(), previous)
+    }
+
+    /// A sample for the clock check, if `finalized` was built and proposed in the current round.
+    pub fn compute_accepted_offsets_ms(&self, finalized: &FinalizedBlock) -> Option<std::ops::RangeInclusive<i128>> {
+        let header = &finalized.block.header;
+        let is_fresh = header.round == self.votes.get_round() && header.round == finalized.certificate.round;
+        self.machine.compute_accepted_offsets_ms(header.time_ms).filter(|_| is_fresh)
     }
 
     pub fn restore_conflicts(&mut self, conflicts: Vec<VoteSummary>) {

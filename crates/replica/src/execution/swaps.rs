@@ -56,6 +56,17 @@ impl Execution {
         });
     }
 
+    /// Whether the validator has returned to its registered implementation, because its swap became invalid unrecorded.
+    pub fn is_swap_revoked(&self, context: &Context) -> bool {
+        let own = context.validator.and_then(|id| context.get_membership().get_active(id));
+        self.is_declaration_revoked
+            && own.zip(self.declaration.as_ref()).is_some_and(|(own, declaration)| {
+                Some(declaration.validator) == context.validator
+                    && declaration.sequence > own.declaration_sequence
+                    && declaration.implementation != own.implementation
+            })
+    }
+
     pub fn replace_program(&mut self, outbox: &mut Outbox, implementation: ImplementationId) {
         self.executors.remove_executor(implementation, outbox);
         self.end_standing_swap_from(outbox, implementation);

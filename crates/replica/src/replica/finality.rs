@@ -65,6 +65,10 @@ impl Replica {
         self.consensus.add_certificate(&finalized.certificate);
         finalized.certificate.list_votes().for_each(|vote| context.peers.record_vote(&vote));
         self.execution.finalize_value(outbox, height, &value);
+        self.contradictions.record_executors(&self.execution);
+        if let Some(offsets_ms) = self.consensus.compute_accepted_offsets_ms(&finalized) {
+            self.clock_check.record_sample(offsets_ms);
+        }
         self.contradictions.finalize_height(context.get_membership(), &finalized.certificate);
         self.execution.finalize_standing_swap(context, outbox, &finalized.certificate);
 
@@ -88,6 +92,9 @@ impl Replica {
         self.context.validator = membership.find_by_key(&self.context.public_key);
         self.context.peers.set_membership(&membership);
         self.execution.verify_own_declaration(&self.context);
+        if self.execution.is_swap_revoked(&self.context) {
+            self.outbox.push_report(crate::Report::SwapRevoked);
+        }
         self.execution.verify_standing_declarations(&self.context, &mut self.outbox);
         self.execution.request_plan();
         self.evidence.prune_operations(&self.context, &mut self.outbox);

@@ -49,6 +49,7 @@ impl Replica {
             lane_head: self.mempool.get_own_head(&self.context),
             is_diverged: self.execution.is_diverged(),
             can_vote: crate::availability::can_vote(self),
+            swap_state: self.build_swap_state(),
         })
     }
 
@@ -57,8 +58,11 @@ impl Replica {
         let lane_cost = self.mempool.estimate_cost(sender, &message);
         let cost = estimate_cost(self.context.get_membership(), sender, &message).saturating_add(lane_cost);
         // Bulk messages have their own connection, and may outlive the control connection.
-        let is_allowed = match self.context.peers.get_peer(&peer) {
-            Some(_) => self.budgets.charge_cost(peer, cost, self.context.now.monotonic_ms),
+        let is_allowed = match self.context.peers.get_mut(&peer) {
+            Some(state) => {
+                state.has_sent_message = true;
+                self.budgets.charge_cost(peer, cost, self.context.now.monotonic_ms)
+            }
             None => message.is_bulk() && cost == 0,
         };
         if !is_allowed {
@@ -225,6 +229,7 @@ impl Replica {
         }
         if let Some(state) = self.context.peers.get_mut(&peer) {
             state.is_diverged = status.is_diverged;
+            state.swap_state = status.swap_state;
             state.cannot_vote = !status.can_vote;
             state.ready_height = status.can_vote.then_some(status.finalized_height.min(self.context.tip.height));
         }

@@ -87,7 +87,7 @@ impl Replica {
         }
         let body = self.mempool.build_cut_after(context, &parent).and_then(|cut| {
             let (body, transaction_count) =
-                self.mempool.build_body(&parent, cut, self.evidence.select_operations(context));
+                self.mempool.build_body(&parent, cut, self.evidence.select_operations(context, &self.contradictions));
             let is_ready = is_due || transaction_count > TARGET_BLOCK_TRANSACTIONS;
             (is_ready && body.operations.is_empty()).then_some(body)
         });
@@ -107,7 +107,7 @@ impl Replica {
             return Consensus::build_block(context, block.header.round.min(votes.get_round()), block.body.clone());
         }
         let cut = self.mempool.poll_cut(context, &mut self.outbox, &self.consensus.get_round_view())?;
-        let operations = self.evidence.select_operations(context);
+        let operations = self.evidence.select_operations(context, &self.contradictions);
         let (body, _) = self.mempool.build_body(&context.tip, cut, operations);
         Consensus::build_block(context, votes.get_round(), body)
     }

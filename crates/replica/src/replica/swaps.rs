@@ -2,7 +2,7 @@
 
 use qledger_quorum::verify_declaration;
 use qledger_signer::Request;
-use qledger_types::{Declaration, Message, Operation, Signed};
+use qledger_types::{Declaration, Message, Operation, Signed, SwapState};
 
 use super::Replica;
 use crate::signing::Purpose;
@@ -11,6 +11,17 @@ use crate::signing::Purpose;
 const RELAY_COUNT: usize = 3;
 
 impl Replica {
+    /// SW5. `None` for an observer, and if there is nothing to announce.
+    pub(crate) fn build_swap_state(&self) -> Option<SwapState> {
+        let state = SwapState {
+            validator: self.context.validator?,
+            declaration: self.execution.get_vote_declaration(&self.context).map(|declaration| declaration.content),
+            contradicted: self.contradictions.list_contradicted().collect(),
+            unusable: self.execution.list_unusable(&self.context),
+        };
+        (state.declaration.is_some() || state.contradicted.0 != 0 || state.unusable.0 != 0).then_some(state)
+    }
+
     /// Only a declaration that `is_local`, rather than from a peer, may take two hops.
     pub(super) fn route_declaration(&mut self, declaration: Signed<Declaration>, is_local: bool) {
         let context = &self.context;
@@ -36,7 +47,8 @@ impl Replica {
     fn swap_primary(&mut self, declaration: Signed<Declaration>, is_local: bool) {
         // A peer's repetitions must not cause a sync of the signing record each.
         let is_repetition = !is_local && self.execution.get_own_declaration(&self.context) == Some(&declaration);
-        if !is_repetition && self.check_declaration(&declaration).is_ok() {
+        let is_usable = !self.execution.list_unusable(&self.context).contains(declaration.implementation);
+        if !is_repetition && is_usable && self.check_declaration(&declaration).is_ok() {
             self.evidence.record_declaration(&self.context, declaration.clone());
             self.evidence.store_operations(&self.context, &mut self.outbox);
             self.execution.swap_primary(declaration.clone());

@@ -301,14 +301,27 @@ impl Fixture {
     }
 
     pub fn deliver_height_claim(&mut self, sender: ValidatorId, finalized_height: Height) {
-        let status =
-            PeerStatus { finalized_height, round: 0, lane_head: LaneTip::EMPTY, is_diverged: false, can_vote: false };
+        let status = PeerStatus {
+            finalized_height,
+            round: 0,
+            lane_head: LaneTip::EMPTY,
+            is_diverged: false,
+            can_vote: false,
+            swap_state: None,
+        };
         self.deliver_message(sender, Message::Status(status));
     }
 
     /// `owner` announces `lane_head` at height 0.
     pub fn deliver_lane_head(&mut self, owner: ValidatorId, lane_head: LaneTip) {
-        let status = PeerStatus { finalized_height: 0, round: 0, lane_head, is_diverged: false, can_vote: false };
+        let status = PeerStatus {
+            finalized_height: 0,
+            round: 0,
+            lane_head,
+            is_diverged: false,
+            can_vote: false,
+            swap_state: None,
+        };
         self.deliver_message(owner, Message::Status(status));
     }
 

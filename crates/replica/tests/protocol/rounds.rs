@@ -20,8 +20,14 @@ fn boot_in_round_two() -> Fixture {
 }
 
 fn claim_round(fixture: &mut Fixture, peer_id: ValidatorId, round: Round) {
-    let status =
-        PeerStatus { finalized_height: 0, round, lane_head: LaneTip::EMPTY, is_diverged: false, can_vote: false };
+    let status = PeerStatus {
+        finalized_height: 0,
+        round,
+        lane_head: LaneTip::EMPTY,
+        is_diverged: false,
+        can_vote: false,
+        swap_state: None,
+    };
     fixture.deliver_message(peer_id, Message::Status(status));
 }
 

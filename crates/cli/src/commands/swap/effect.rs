@@ -3,37 +3,50 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
-use qledger_quorum::{Voter, can_form_quorum, evaluate_quorum, list_implementation_stakes};
-use qledger_types::{ImplementationId, Membership, ValidatorId};
+use qledger_quorum::{VoterModel, list_implementation_stakes};
+use qledger_types::{ImplementationId, Membership, SwapState, ValidatorId};
 
 use crate::output::{format_share, print_line, print_progress};
 
 /// The new implementation of each swapped validator.
 pub type Targets = BTreeMap<ValidatorId, ImplementationId>;
 
-pub fn apply_targets(membership: &Membership, targets: &Targets) -> Membership {
-    let mut membership = membership.clone();
-    for (id, validator) in (0..).zip(&mut membership.validators) {
-        validator.entry.implementation = targets.get(&id).copied().unwrap_or(validator.implementation);
-    }
-    membership
-}
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "this swap would halt finality, because validators {0:?} are disconnected or do not vote. Nothing was swapped. Choose \
+     another --to, or add --allow-no-quorum"
+)]
+pub struct UnavailableValidators(Vec<ValidatorId>);
 
-/// Whether all validators together would be a quorum.
-fn is_quorum_possible(membership: &Membership) -> bool {
-    can_form_quorum(membership, membership.list_active().map(|(id, _)| id))
+/// Refuses the swap after which a chain that finalizes blocks would need validators that are not `available`.
+pub fn check_finality_continues(
+    model: &VoterModel,
+    targets: &Targets,
+    available: &BTreeSet<ValidatorId>,
+) -> Result<()> {
+    let swapped = model.apply_swaps(targets.clone());
+    let voters = available.iter().chain(targets.keys()).copied().collect();
+    if model.can_form_quorum(available) && swapped.is_quorum_possible() && !swapped.can_form_quorum(&voters) {
+        let ids = model.recorded.list_active().map(|(id, _)| id);
+        return Err(UnavailableValidators(ids.filter(|id| !voters.contains(id)).collect()).into());
+    }
+    Ok(())
 }
 
 /// Refuses the swap that makes a quorum impossible. Once it is impossible, any swap may be a step of the recovery.
-pub fn check_quorum_remains(current: &Membership, targets: &Targets, allow_no_quorum: bool) -> Result<()> {
-    if is_quorum_possible(&apply_targets(current, targets)) {
+pub fn check_quorum_remains(model: &VoterModel, targets: &Targets, allow_no_quorum: bool) -> Result<()> {
+    let swapped = model.apply_swaps(targets.clone());
+    if swapped.is_quorum_possible() {
         return Ok(());
     }
-    let count = current.parameters.min_implementations;
-    let problem =
+    let count = model.recorded.parameters.min_implementations;
+    let mut problem =
         format!("this swap leaves no possible quorum: {count} implementations must each hold 2% of all stake");
+    if swapped.list_standing_validators().next().is_some() {
+        problem += ", and a validator with an active standing swap counts for none";
+    }
     ensure!(
-        allow_no_quorum || !is_quorum_possible(current),
+        allow_no_quorum || !model.is_quorum_possible(),
         "{problem}. Nothing was swapped. Choose another --to or fewer validators, or add --allow-no-quorum to halt \
          finality until a further swap"
     );
@@ -49,16 +62,23 @@ fn list_agreeing_voters(current: &Membership, connected: &[ValidatorId], targets
     connected.filter(|id| !abandoned.contains(&get_implementation(id))).chain(targets.keys().copied()).collect()
 }
 
-pub fn print_effect(current: &Membership, connected: &[ValidatorId], targets: &Targets, suggested: &Targets) {
-    let (swapped, total_stake) = (apply_targets(current, targets), current.sum_stake());
-    let [stakes_before, stakes_after] = [current, &swapped].map(list_implementation_stakes);
+pub fn print_effect(
+    model: &VoterModel,
+    states: &[SwapState],
+    connected: &[ValidatorId],
+    targets: &Targets,
+    suggested: &Targets,
+) {
+    let current = &model.build_membership();
+    let (swapped, total_stake) = (model.apply_swaps(targets.clone()), current.sum_stake());
+    let [stakes_before, stakes_after] = [current, &swapped.build_membership()].map(list_implementation_stakes);
     print_line!("implementation  stake now  after the swap");
     for ((name, before), after) in current.implementations.iter().zip(stakes_before).zip(stakes_after) {
         print_line!("{name:<14}  {:>9}  {:>14}", format_share(before, total_stake), format_share(after, total_stake));
     }
 
     let voters = list_agreeing_voters(current, connected, targets);
-    let evaluation = evaluate_quorum(&swapped, voters.into_iter().map(Voter::assume_best_case));
+    let evaluation = swapped.evaluate_quorum(&voters);
     let format_verdict = |holds| if holds { "holds" } else { "FAILS" };
     print_line!("\nIf the swapped validators agree with the connected validators of the other implementations:");
     print_line!(
@@ -79,17 +99,25 @@ pub fn print_effect(current: &Membership, connected: &[ValidatorId], targets: &T
         format_share(evaluation.voted_stake - largest_voted, total_stake),
         format_share(evaluation.voted_stake, total_stake)
     );
-    print_suggestion(current, targets, suggested);
+    print_suggestion(model, states, targets, suggested);
 }
 
 /// The most diverse choice leaves a possible quorum, and the smallest largest implementation.
-fn print_suggestion(current: &Membership, targets: &Targets, suggested: &Targets) {
+fn print_suggestion(model: &VoterModel, states: &[SwapState], targets: &Targets, suggested: &Targets) {
+    let current = model.build_membership();
     let find_largest_stake = |targets: &Targets| {
-        let swapped = Some(apply_targets(current, targets)).filter(is_quorum_possible)?;
+        let swapped =
+            Some(model.apply_swaps(targets.clone())).filter(VoterModel::is_quorum_possible)?.build_membership();
         list_implementation_stakes(&swapped).into_iter().max()
     };
     let is_abandoned = |id| targets.keys().any(|key| current.validators[usize::from(*key)].implementation == id);
-    let single_targets = (0..).zip(&current.implementations).filter(|(id, _)| !is_abandoned(*id)).map(|(id, name)| {
+    let is_refused = |id| {
+        let mut selected = states.iter().filter(|state| targets.contains_key(&state.validator));
+        selected.any(|state| state.contradicted.contains(id) || state.unusable.contains(id))
+    };
+    let has_stake = |id| current.list_active().any(|(_, validator)| validator.implementation == id);
+    let is_candidate = |id| has_stake(id) && !is_abandoned(id) && !is_refused(id);
+    let single_targets = (0..).zip(&current.implementations).filter(|(id, _)| is_candidate(*id)).map(|(id, name)| {
         (format!("--to {name}"), find_largest_stake(&targets.keys().map(|validator| (*validator, id)).collect()))
     });
     let spread = ("each validator's cross-check (omit --to)".to_owned(), find_largest_stake(suggested));

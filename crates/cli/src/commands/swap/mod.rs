@@ -9,13 +9,16 @@ mod target;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::time::Instant;
 
 use anyhow::{Context, Result};
 use qledger_node::admin::ProgramReplacement;
-use qledger_types::{Declaration, ImplementationId, Signed, ValidatorId};
+use qledger_quorum::VoterModel;
+use qledger_registry::{READINESS_POLL_INTERVAL, READINESS_TIMEOUT};
+use qledger_types::{Declaration, ImplementationId, NodeState, Signed, ValidatorId};
 
 use self::declaration::{SignArguments, read_declaration, sign_offline};
-use self::effect::{Targets, check_quorum_remains, print_effect};
+use self::effect::{Targets, UnavailableValidators, check_finality_continues, check_quorum_remains, print_effect};
 use self::nodes::{Node, Selection, select_nodes};
 use self::standing::{StandingArguments, print_standing_swap};
 use self::target::TargetPolicy;
@@ -57,7 +60,7 @@ pub struct Arguments {
     /// Show the effect on the quorum rule, and change nothing
     #[arg(long)]
     dry_run: bool,
-    /// Swap although too few implementations remain for any quorum. Finality then halts until another swap
+    /// Swap although the validators that vote would then form no quorum, so that finality halts
     #[arg(long)]
     allow_no_quorum: bool,
     /// Swap to an implementation that a certificate has contradicted, because its program has been patched since
@@ -88,15 +91,23 @@ pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
         None => {}
     }
     let has_signer = arguments.operator_key.is_some() || arguments.declaration.is_some();
-    if arguments.config.is_none() && (has_signer || arguments.network.devnet.is_none()) {
-        return run_async(remote::swap_through_api(&arguments));
+    let uses_api = arguments.config.is_none() && (has_signer || arguments.network.devnet.is_none());
+    let deadline = Instant::now() + READINESS_TIMEOUT;
+    loop {
+        match if uses_api { run_async(remote::swap_through_api(&arguments)) } else { swap_through_sockets(&arguments) }
+        {
+            Err(error) if error.is::<UnavailableValidators>() && Instant::now() < deadline => {
+                std::thread::sleep(READINESS_POLL_INTERVAL)
+            }
+            outcome => return outcome,
+        }
     }
-    swap_through_sockets(&arguments)
 }
 
 fn swap_through_sockets(arguments: &Arguments) -> Result<ExitCode> {
-    let Selection { genesis, nodes, unreachable_count, membership } = select_nodes(arguments)?;
-    let names = &membership.implementations;
+    let Selection { genesis, nodes, unreachable_count, view } = select_nodes(arguments)?;
+    let (names, states) = (&view.membership.implementations, &view.swap_states);
+    let model = VoterModel::new(&view.membership, &view.declarations, states);
     let presigned = arguments.declaration.as_deref().map(|path| read_declaration(path, &nodes[0])).transpose()?;
     let requested = arguments.to.as_deref().map(|name| find_implementation(names, name)).transpose()?;
     let requested = requested.or(presigned.as_ref().map(|declaration| declaration.implementation));
@@ -109,15 +120,29 @@ fn swap_through_sockets(arguments: &Arguments) -> Result<ExitCode> {
     let (mut suggested, mut targets) = (Targets::new(), Targets::new());
     for node in &nodes {
         let contradicted = &node.status.contradicted_implementations;
-        let policy =
-            TargetPolicy { arguments, genesis: &genesis, recorded: &node.status.membership, contradicted, requested };
+        let policy = TargetPolicy {
+            arguments,
+            genesis: &genesis,
+            recorded: &node.status.membership,
+            contradicted,
+            states,
+            requested,
+        };
         let (suggestion, target) =
             policy.select_target(node.validator, node.implementation, &node.list_ready_executors())?;
         suggested.insert(node.validator, suggestion);
         targets.insert(node.validator, target);
     }
-    print_effect(&membership, &nodes[0].status.connected_validators, &targets, &suggested);
-    check_quorum_remains(&membership, &targets, arguments.allow_no_quorum)?;
+    if !arguments.allow_no_quorum && view.state != NodeState::Halted && view.current_votes.results.len() <= 1 {
+        let connected = view.connected_validators.iter().copied().chain(view.validator);
+        check_finality_continues(
+            &model,
+            &targets,
+            &connected.filter(|id| !view.silent_validators.contains(id)).collect(),
+        )?;
+    }
+    print_effect(&model, states, &nodes[0].status.connected_validators, &targets, &suggested);
+    check_quorum_remains(&model, &targets, arguments.allow_no_quorum)?;
     if arguments.dry_run {
         return Ok(ExitCode::SUCCESS);
     }

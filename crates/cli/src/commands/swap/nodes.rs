@@ -9,13 +9,12 @@ use qledger_devnet::Layout;
 use qledger_node::Config;
 use qledger_node::admin::{AdminClient, AdminStatus};
 use qledger_node::key_file::open_key;
-use qledger_quorum::verify_declaration;
+use qledger_quorum::{VoterModel, verify_declaration};
 use qledger_schema::ExecutorState;
-use qledger_types::{ChainVerifier, Declaration, Genesis, ImplementationId, Membership, Signable, Signed, ValidatorId};
+use qledger_types::{ChainVerifier, Declaration, Genesis, ImplementationId, Signable, Signed, ValidatorId};
 
 use super::Arguments;
 use super::declaration::build_next_declaration;
-use super::effect::apply_targets;
 use super::target::select_validators;
 use crate::output::print_progress;
 
@@ -66,8 +65,8 @@ pub struct Selection {
     pub nodes: Vec<Node>,
     /// The selected validators that did not answer.
     pub unreachable_count: usize,
-    /// Includes the swaps that are not yet recorded on chain.
-    pub membership: Membership,
+    /// The status of the highest node, with each answering node's own swap.
+    pub view: AdminStatus,
 }
 
 pub fn select_nodes(arguments: &Arguments) -> Result<Selection> {
@@ -84,7 +83,8 @@ pub fn select_nodes(arguments: &Arguments) -> Result<Selection> {
             (query_devnet(&layout), layout.load_genesis()?)
         }
     };
-    let membership = build_current_membership(&nodes)?;
+    let view = merge_views(&nodes)?;
+    let membership = VoterModel::new(&view.membership, &view.declarations, &view.swap_states).build_membership();
     let selected = select_validators(arguments, &membership)?;
     let mut unreachable_count = 0;
     for &id in selected.iter().filter(|_| arguments.config.is_none()) {
@@ -95,17 +95,22 @@ pub fn select_nodes(arguments: &Arguments) -> Result<Selection> {
     }
     nodes.retain(|node| selected.contains(&node.validator));
     ensure!(!nodes.is_empty(), "no running validator matches --from and --validators");
-    Ok(Selection { genesis, nodes, unreachable_count, membership })
+    Ok(Selection { genesis, nodes, unreachable_count, view })
 }
 
-/// A node knows its own swap before any vote carries it to the others.
-fn build_current_membership(nodes: &[Node]) -> Result<Membership> {
+/// A node knows its own swap before the others do.
+fn merge_views(nodes: &[Node]) -> Result<AdminStatus> {
     let latest = nodes.iter().max_by_key(|node| node.status.height).context("no validator answered; is it running?")?;
-    let mut declarations = latest.status.declarations.clone();
-    declarations.sort_by_key(|declaration| declaration.sequence);
-    let declared = declarations.iter().map(|declaration| (declaration.validator, declaration.implementation));
-    let reported = nodes.iter().map(|node| (node.validator, node.implementation));
-    Ok(apply_targets(&latest.status.membership, &declared.chain(reported).collect()))
+    let mut status = latest.status.clone();
+    for node in nodes {
+        status.swap_states.retain(|state| state.validator != node.validator);
+        status.swap_states.extend(node.status.swap_states.iter().filter(|state| state.validator == node.validator));
+        status.declarations.retain(|declaration| declaration.validator != node.validator);
+        status
+            .declarations
+            .extend(node.status.declarations.iter().filter(|declaration| declaration.validator == node.validator));
+    }
+    Ok(status)
 }
 
 fn query_devnet(layout: &Layout) -> Vec<Node> {

@@ -4,16 +4,18 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use qledger_client::Client;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use qledger_client::{Client, RawClient};
 use qledger_node::key_file::open_key;
-use qledger_quorum::verify_declaration;
+use qledger_quorum::{VoterModel, verify_declaration};
 use qledger_types::{ChainVerifier, Declaration, Signable, Signed};
 
 use super::declaration::{build_next_declaration, read_declaration_file};
-use super::effect::{Targets, apply_targets, check_quorum_remains, print_effect};
+use super::effect::{Targets, check_finality_continues, check_quorum_remains, print_effect};
 use super::target::{TargetPolicy, select_validators};
 use super::{Arguments, find_implementation, report_swaps};
-use crate::output::print_progress;
+use crate::output::{UNKNOWN_OUTCOME_STATUS, print_line, print_progress};
 
 const TIMEOUT: Duration = Duration::from_secs(30);
 const RESEND_INTERVAL: Duration = Duration::from_millis(500);
@@ -29,13 +31,14 @@ pub async fn swap_through_api(arguments: &Arguments) -> Result<ExitCode> {
     // In this order, a swap that is recorded between the two requests is in both answers.
     let (report, recorded) = (client.get_halt_report().await?, client.get_recent_membership().await?);
     presigned.iter().try_for_each(|signed| verify_declaration(&recorded, &ChainVerifier(chain_id), signed))?;
-    let pending = report.declarations.iter().map(|declaration| (declaration.validator, declaration.implementation));
-    let current = apply_targets(&recorded, &pending.collect());
+    let states = &report.swap_states;
+    let model = VoterModel::new(&recorded, &report.declarations, states);
+    let current = model.build_membership();
     let requested =
         arguments.to.as_deref().map(|name| find_implementation(&current.implementations, name)).transpose()?;
     let requested = requested.or(presigned.as_ref().map(|declaration| declaration.implementation));
     let contradicted = &report.contradicted_implementations;
-    let policy = TargetPolicy { arguments, genesis: &genesis, recorded: &recorded, contradicted, requested };
+    let policy = TargetPolicy { arguments, genesis: &genesis, recorded: &recorded, contradicted, states, requested };
     let (mut suggested, mut targets) = (Targets::new(), Targets::new());
     for id in select_validators(arguments, &current)? {
         let member = &current.validators[usize::from(id)];
@@ -43,6 +46,12 @@ pub async fn swap_through_api(arguments: &Arguments) -> Result<ExitCode> {
             || presigned.as_ref().is_some_and(|declaration| declaration.validator == id)
         {
             let (suggestion, target) = policy.select_target(id, member.implementation, &[])?;
+            ensure!(
+                policy.is_usable(id, target),
+                "validator {id} has no program for {} that starts and implements the chain's rule version, so nothing was \
+                 swapped. Its log has the cause",
+                current.implementations[usize::from(target)]
+            );
             suggested.insert(id, suggestion);
             targets.insert(id, target);
         }
@@ -52,8 +61,12 @@ pub async fn swap_through_api(arguments: &Arguments) -> Result<ExitCode> {
         report.votes.missing_operators.iter().filter(|_| report.is_halted).flat_map(|entry| &entry.validators),
     );
     let connected = Vec::from_iter(current.list_active().map(|(id, _)| id).filter(|id| !unavailable.contains(&id)));
-    print_effect(&current, &connected, &targets, &suggested);
-    check_quorum_remains(&current, &targets, arguments.allow_no_quorum)?;
+    if !arguments.allow_no_quorum && !report.is_halted && report.votes.results.len() <= 1 {
+        let is_available = |id: &_| report.unavailable_operators.iter().all(|entry| !entry.validators.contains(id));
+        check_finality_continues(&model, &targets, &connected.iter().copied().filter(is_available).collect())?;
+    }
+    print_effect(&model, states, &connected, &targets, &suggested);
+    check_quorum_remains(&model, &targets, arguments.allow_no_quorum)?;
     if arguments.dry_run {
         return Ok(ExitCode::SUCCESS);
     }
@@ -64,36 +77,61 @@ pub async fn swap_through_api(arguments: &Arguments) -> Result<ExitCode> {
         }
         None => presigned.clone().context("--declaration is required"),
     });
-    let unconfirmed = send_until_confirmed(&client, declarations.collect::<Result<_>>()?).await?;
-    for declaration in &unconfirmed {
-        print_progress!("error: no vote of validator {} showed the swap within {TIMEOUT:?}", declaration.validator);
+    let options = arguments.network.build_connection_options()?;
+    let urls = arguments.network.list_urls()?;
+    let nodes = urls.iter().map(|url| RawClient::new(url, &options)).collect::<Result<Vec<_>, _>>()?;
+    let unconfirmed = send_until_confirmed(&client, &nodes, declarations.collect::<Result<_>>()?).await;
+    if unconfirmed.is_empty() {
+        return report_swaps(targets.len(), targets.len());
     }
-    report_swaps(targets.len() - unconfirmed.len(), targets.len())
+    print_line!(
+        "\nOutcome unknown: no listed node confirmed the swap of validators {:?} within {TIMEOUT:?}. {} other swaps are \
+         confirmed. Check each validator's own status.",
+        Vec::from_iter(unconfirmed.iter().map(|declaration| declaration.validator)),
+        targets.len() - unconfirmed.len()
+    );
+    Ok(UNKNOWN_OUTCOME_STATUS.into())
 }
 
-/// Returns the declarations that are neither in a vote nor on chain after `TIMEOUT`.
+/// Returns the declarations that are neither in the halt report of one of `nodes` nor on chain after `TIMEOUT`.
 async fn send_until_confirmed(
     client: &Client,
+    nodes: &[RawClient],
     mut unconfirmed: Vec<Signed<Declaration>>,
-) -> Result<Vec<Signed<Declaration>>> {
+) -> Vec<Signed<Declaration>> {
     let (deadline, mut last_error) = (Instant::now() + TIMEOUT, None);
+    let fetch_report = |index: usize| async move {
+        tokio::time::sleep(RESEND_INTERVAL / 2).await;
+        (index, nodes[index].get_halt().await)
+    };
+    // The requests outlive an iteration, so that a slow node neither delays the others nor is ignored.
+    let mut reports: FuturesUnordered<_> = (0..nodes.len()).map(fetch_report).collect();
     while !unconfirmed.is_empty() && Instant::now() < deadline {
         for declaration in &unconfirmed {
             // A node also refuses a declaration that a block has just recorded.
             last_error = client.submit_declaration(declaration).await.err().or(last_error);
         }
-        tokio::time::sleep(RESEND_INTERVAL).await;
-        let (report, recorded) = (client.get_halt_report().await?, client.get_recent_membership().await?);
-        unconfirmed.retain(|declaration| {
-            let is_recorded = recorded.get_active(declaration.validator).is_some_and(|member| {
-                member.declaration_sequence >= declaration.sequence
-                    && member.implementation == declaration.implementation
-            });
-            !is_recorded && !report.declarations.contains(&declaration.content)
-        });
+        let resend_time = tokio::time::Instant::now() + RESEND_INTERVAL;
+        while let Ok(Some((index, report))) = tokio::time::timeout_at(resend_time, reports.next()).await {
+            let pending = report.map(|report| report.declarations).unwrap_or_default();
+            unconfirmed.retain(|declaration| !pending.contains(&declaration.content));
+            if unconfirmed.is_empty() {
+                return unconfirmed;
+            }
+            reports.push(fetch_report(index));
+        }
+        match client.get_recent_membership().await {
+            Ok(recorded) => unconfirmed.retain(|declaration| {
+                !recorded.get_active(declaration.validator).is_some_and(|member| {
+                    member.declaration_sequence >= declaration.sequence
+                        && member.implementation == declaration.implementation
+                })
+            }),
+            Err(error) => last_error = Some(error),
+        }
     }
     if let Some(error) = last_error.filter(|_| !unconfirmed.is_empty()) {
         print_progress!("error: {error}");
     }
-    Ok(unconfirmed)
+    unconfirmed
 }

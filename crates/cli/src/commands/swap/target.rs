@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use qledger_quorum::plan_cross_checks;
-use qledger_types::{Genesis, ImplementationId, Membership, ValidatorId};
+use qledger_types::{Genesis, ImplementationId, Membership, SwapState, ValidatorId};
 
 use super::{Arguments, find_implementation};
 use crate::output::print_progress;
@@ -27,11 +27,16 @@ pub struct TargetPolicy<'a> {
     /// Without pending swaps, so that it yields the cross-checks that were warm before the halt.
     pub recorded: &'a Membership,
     pub contradicted: &'a [ImplementationId],
+    pub states: &'a [SwapState],
     /// From `--to` or `--declaration`.
     pub requested: Option<ImplementationId>,
 }
 
 impl TargetPolicy<'_> {
+    pub fn is_usable(&self, validator: ValidatorId, target: ImplementationId) -> bool {
+        !self.states.iter().any(|state| state.validator == validator && state.unusable.contains(target))
+    }
+
     /// Returns the best implementation, and the one to swap to. A `ready` executor needs no import.
     pub fn select_target(
         &self,
@@ -41,8 +46,13 @@ impl TargetPolicy<'_> {
     ) -> Result<(ImplementationId, ImplementationId)> {
         // A node that joined later knows no contradiction, but the chain shows which implementation the validator has left.
         let original = self.genesis.validators.get(usize::from(validator)).map(|entry| entry.implementation);
+        let state = self.states.iter().find(|state| state.validator == validator);
+        let is_contradicted =
+            |id| self.contradicted.contains(&id) || state.is_some_and(|state| state.contradicted.contains(id));
         let mut candidates = plan_cross_checks(self.recorded, validator).candidates;
-        candidates.retain(|id| *id != current && Some(*id) != original && !self.contradicted.contains(id));
+        candidates.retain(|id| {
+            *id != current && Some(*id) != original && !is_contradicted(*id) && self.is_usable(validator, *id)
+        });
         let best = candidates.iter().find(|id| ready.contains(id)).or(candidates.first()).copied();
         if self.arguments.program.is_some() {
             return Ok((best.unwrap_or(current), self.requested.unwrap_or(current)));
@@ -57,7 +67,7 @@ impl TargetPolicy<'_> {
             "validator {validator} already runs {name}; name another implementation, or a build with --program"
         );
         ensure!(
-            self.arguments.allow_contradicted || !self.contradicted.contains(&target),
+            self.arguments.allow_contradicted || !is_contradicted(target),
             "a certificate has contradicted {name}, so nothing was swapped. Name a patched build with --program, or \
              add --allow-contradicted if validator {validator} has one installed"
         );

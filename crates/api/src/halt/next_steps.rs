@@ -1,0 +1,192 @@
+//! What would restore finality.
+
+use std::collections::BTreeSet;
+
+use qledger_quorum::{VoterModel, plan_cross_checks};
+use qledger_replica::ReplicaStatus;
+use qledger_schema::{NextStep, ResultReport, VoteReport};
+use qledger_types::ValidatorId;
+
+use super::findings::has_failed_check;
+use super::{group_by_operator, is_contested};
+use crate::assessment::format_share;
+
+/// `votes` lists every validator.
+const MAX_LISTED_OPERATORS: usize = 8;
+
+/// The names of operators whose other validators complete a quorum with `present`. None of them is superfluous.
+fn list_needed_operators(model: &VoterModel, present: &BTreeSet<ValidatorId>) -> String {
+    let membership = model.recorded;
+    let absent = membership.list_active().map(|(id, _)| id).filter(|id| !present.contains(id));
+    let mut needed = group_by_operator(membership, absent);
+    for index in (0..needed.len()).rev() {
+        let removed = needed.remove(index);
+        let others = needed.iter().flat_map(|operator| &operator.validators);
+        if !model.can_form_quorum(&present.iter().chain(others).copied().collect()) {
+            needed.insert(index, removed);
+        }
+    }
+    needed.into_iter().map(|operator| operator.operator).collect::<Vec<_>>().join(", ")
+}
+
+/// What else a quorum needs after `swapping` have swapped to their default targets. Empty if `working` then suffice.
+fn describe_swap_shortfall(
+    model: &VoterModel,
+    swapping: &BTreeSet<ValidatorId>,
+    working: &BTreeSet<ValidatorId>,
+) -> String {
+    let (current, voters) = (model.build_membership(), working | swapping);
+    let abandoned = BTreeSet::from_iter(swapping.iter().filter_map(|id| Some(current.get_active(*id)?.implementation)));
+    let swapped = model.apply_swaps(swapping.iter().filter_map(|id| {
+        let mut candidates = plan_cross_checks(model.recorded, *id).candidates.into_iter();
+        Some((*id, candidates.find(|target| !abandoned.contains(target))?))
+    }));
+    if swapped.can_form_quorum(&voters) {
+        return String::new();
+    }
+    let target = (0..).zip(&current.implementations).find(|(target, _)| {
+        !abandoned.contains(target)
+            && current.list_active().any(|(_, validator)| validator.implementation == *target)
+            && model.apply_swaps(swapping.iter().map(|id| (*id, *target))).can_form_quorum(&voters)
+    });
+    let requirement = if swapped.is_quorum_possible() {
+        format!("the validators of {} must also vote", list_needed_operators(&swapped, &voters))
+    } else {
+        "a patched build must be installed with `qledger swap --program`".into()
+    };
+    let alternative = target.map_or(String::new(), |(_, name)| format!(", or the swaps need `--to {name}`"));
+    format!(" Swaps to the default targets do not suffice: {requirement}{alternative}.")
+}
+
+/// `None` unless standing votes fail SW1, and so keep `working` from a quorum.
+fn build_standing_step(model: &VoterModel, working: &BTreeSet<ValidatorId>) -> Option<NextStep> {
+    let (membership, evaluation) = (model.recorded, model.evaluate_quorum(working));
+    if evaluation.is_quorum() || evaluation.voted_stake == membership.sum_validator_stakes(working.iter().copied()) {
+        return None;
+    }
+    let standing = BTreeSet::from_iter(model.list_standing_validators());
+    let find_name =
+        |id: &ValidatorId| membership.implementations.get(usize::from(membership.get_active(*id)?.implementation));
+    let swap_from = Vec::from_iter(BTreeSet::from_iter(standing.iter().filter_map(find_name).cloned()));
+    let text = format!(
+        "The standing swaps from {} do not count, because too few other implementations vote. Replace them with ordinary \
+         swaps.{}",
+        swap_from.join(" and "),
+        describe_swap_shortfall(model, &standing, working)
+    );
+    Some(NextStep { text, swap_from })
+}
+
+/// The swaps that would give the result of `report` a quorum.
+fn build_swap_step(
+    model: &VoterModel,
+    working: &BTreeSet<ValidatorId>,
+    votes: &VoteReport,
+    report: &ResultReport,
+) -> NextStep {
+    fn list_names(report: &ResultReport) -> impl Iterator<Item = String> {
+        report.stake_by_implementation.iter().filter(|(_, stake)| **stake > 0).map(|(name, _)| name.clone())
+    }
+    let (membership, total_stake) = (model.recorded, report.evaluation.total_stake);
+    let others =
+        votes.results.iter().filter(|other| other.block_hash == report.block_hash && other.result != report.result);
+    let swap_from = Vec::from_iter(others.clone().flat_map(list_names).collect::<BTreeSet<_>>());
+    let swapping = BTreeSet::from_iter(others.flat_map(|other| &other.validators).copied());
+    let operators = group_by_operator(membership, swapping.iter().copied());
+    let listed = operators.iter().take(MAX_LISTED_OPERATORS);
+    let listed = listed.map(|entry| format!("{} ({})", entry.operator, format_share(entry.stake, total_stake)));
+    let omitted =
+        (operators.len() > MAX_LISTED_OPERATORS).then(|| format!("{} more", operators.len() - MAX_LISTED_OPERATORS));
+    let required = match (2 * total_stake / 3 + 1).saturating_sub(report.evaluation.voted_stake) {
+        0 => "more validators".into(),
+        stake => format!("at least {} of the stake", format_share(stake, total_stake)),
+    };
+    let mut text = format!(
+        "If the result of {} is correct, {required} must swap from {}. Operators: {}.",
+        Vec::from_iter(list_names(report)).join(", "),
+        swap_from.join(" or "),
+        Vec::from_iter(listed.chain(omitted)).join(", ")
+    );
+    let remaining_count = membership.implementations.len().saturating_sub(swap_from.len());
+    let min_count = usize::from(membership.parameters.min_implementations);
+    if remaining_count < min_count {
+        let patch_count = min_count - remaining_count;
+        text += &format!(
+            " Swaps alone do not suffice, because {min_count} implementations must agree: {patch_count} of these must \
+             be patched, and installed with `qledger swap --program`."
+        );
+    } else {
+        text += &describe_swap_shortfall(model, &swapping, working);
+    }
+    NextStep { text, swap_from }
+}
+
+fn build_step(text: impl Into<String>) -> NextStep {
+    NextStep { text: text.into(), swap_from: Vec::new() }
+}
+
+pub(super) fn list_next_steps(status: &ReplicaStatus, votes: &VoteReport) -> Vec<NextStep> {
+    if let Some(height) = status.fork_height {
+        return vec![build_step(format!(
+            "Two certificates conflict at height {height}; `fork.json` in the data directory has both. The operators \
+             must choose a branch, as the halt runbook describes."
+        ))];
+    }
+    if status.validator.is_none() {
+        return vec![build_step("An observer gets no votes. A validator's status shows what would restore finality.")];
+    }
+    let model = &VoterModel::new(&status.membership, &status.declarations, &status.swap_states);
+    let mut steps = Vec::new();
+    let online: BTreeSet<_> = status.connected_validators.iter().copied().chain(status.validator).collect();
+    let working: BTreeSet<_> = online.iter().copied().filter(|id| !status.silent_validators.contains(id)).collect();
+    let is_dispute = votes.results.iter().any(|report| is_contested(votes, report));
+    let build_voting_step = |voters| {
+        build_step(format!(
+            "Enough validators are connected, but too few vote; each one's status has the cause. Votes from these \
+             operators are enough: {}.",
+            list_needed_operators(model, &voters)
+        ))
+    };
+    if !model.is_quorum_possible() {
+        steps.push(build_step(format!(
+            "The current swaps leave no possible quorum, because {} implementations must each hold 2% of the stake. \
+             Validators must swap to an implementation that has less, with `qledger swap --to`.",
+            status.membership.parameters.min_implementations
+        )));
+    } else if !model.can_form_quorum(&online) {
+        steps.push(build_step(format!(
+            "The validators connected to this node cannot form a quorum. Restarting or reconnecting the validators of \
+             these operators is enough: {}.",
+            list_needed_operators(model, &online)
+        )));
+    } else if !is_dispute && !model.can_form_quorum(&working) {
+        steps.push(build_voting_step(working.clone()));
+    }
+    steps.extend(build_standing_step(model, &working));
+    for report in votes.results.iter().filter(|report| report.result.is_some() && !has_failed_check(status, report)) {
+        let voters: BTreeSet<_> = report.validators.iter().copied().collect();
+        if is_contested(votes, report) {
+            steps.push(build_swap_step(model, &working, votes, report));
+        } else if report.evaluation.lacks_only_independence() {
+            steps.push(build_step(format!(
+                "More voters must cross-check with a second implementation. Check `executors` in their status, and \
+                 replace a faulty cross-check with `qledger swap --program`. {}.",
+                report.shortfalls.join("; ")
+            )));
+        } else if steps.is_empty() && !model.can_form_quorum(&voters) {
+            steps.push(build_voting_step(voters));
+        }
+    }
+    if is_dispute || status.violation.is_some() {
+        steps.push(build_step(
+            "To confirm which result is correct, replay the block on every executor, as the halt runbook describes.",
+        ));
+    }
+    if steps.is_empty() {
+        steps.push(build_step(
+            "Enough validators are connected, but they finalize no block. Check the status and the clock of each, and \
+             the connections between them.",
+        ));
+    }
+    steps
+}
