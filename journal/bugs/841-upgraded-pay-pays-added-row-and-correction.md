@@ -1,11 +1,11 @@
-# Bug 841: After every machine is upgraded, `pay` pays both a rejected row that 04284e4 added and its correction
+# Bug 841: a row that 04284e4 added is paid beside its correction
 
-**Open.** A model tester found it on 3a4ee6e.
+A model tester found it in the fixes of bugs 107 and 111, after both machines were upgraded.
 
-**How it showed.** With 04284e4, two machines run a file, and the first adds a row, which is rejected. After both are upgraded, the first runs its file again, and the second pays that row with a corrected amount. `--retry-rejected` on the first then pays the original too (3 of 3 runs).
+**Cause.** No version recorded the rejected row, so the correction did not close it. A retry read no versions.
 
-**Cause** (by reading). `check_unrecorded_rows` (crates/cli/src/commands/pay/unrecorded.rs) reads the statement, which omits the rejected row, so nothing closes it. A retry never reads the version markers.
+**Fix.** Paying a row that the first file lacks needs a recorded version (K23). If the journal lacks the latest one, the retry is refused and the row is `unknown`.
 
-**Suggested fix.** Before a retry, require that the file's rows belong to the first version or to a recorded one, and otherwise call `record_file_version`.
+**Test.** `test_bug_841_*` in `crates/cli/tests/operations/pay_copies.rs`. Without the fix, the retry exited with 0.
 
-**Test.** None yet.
+**Cost** (counted). A lookup of the versions in a run that retries an added row, or reports one as rejected.

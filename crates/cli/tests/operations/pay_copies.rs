@@ -503,7 +503,7 @@ fn test_bug_833_rerun_of_a_settled_batch_sends_the_missing_markers() {
 }
 
 #[test]
-fn test_bug_832_retry_of_a_row_without_a_recorded_version_is_refused_after_its_correction() {
+fn test_bug_841_retry_of_a_row_without_a_recorded_version_is_refused_after_its_correction() {
     let workspace = Workspace::create();
     let (devnet, [a, b, _]) = (workspace.start_devnet(), create_machines(&workspace));
     pay_as_earlier_release(&workspace, &devnet, &[(1, 8, 10, 0)], &[(1, 7, LARGE_AMOUNT, 0)]);
