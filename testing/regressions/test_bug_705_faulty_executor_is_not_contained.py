@@ -1,6 +1,8 @@
-"""A faulty executor must neither forge its node's log nor outlive its node."""
+"""A faulty executor must not forge or flood its node's log, outlive its node, or take its memory."""
 
 import subprocess
+
+import pytest
 
 from cluster import Cluster
 from cluster_operations import wrap_tree_executor
@@ -24,22 +26,39 @@ def has_process(argument):
     return subprocess.run([require_program("pgrep"), "--full", argument], stdout=subprocess.DEVNULL).returncode == 0
 
 
-@mark_known_bug(705)
 def test_bug_705_executor_cannot_forge_a_log_line():
     with Cluster() as cluster:
         wrap_tree_executor(cluster, WRAPPER_SOURCE)
         cluster.start_network()
         wait_for_value(lambda: "this line is from the executor" in cluster.read_log(3))
-        with check_regression():
-            assert FORGED_LINE not in cluster.read_log(3).splitlines()
+        assert FORGED_LINE not in cluster.read_log(3).splitlines()
 
 
-@mark_known_bug(705)
 def test_bug_705_executor_ends_with_its_node():
     with Cluster() as cluster:
         wrapper_path = wrap_tree_executor(cluster, WRAPPER_SOURCE)
         cluster.start_network()
         assert has_process(wrapper_path)
         cluster.kill_processes(3)
+        assert poll_until(lambda: not has_process(wrapper_path), 10)
+
+
+def test_bug_705_executor_cannot_flood_the_log():
+    source = "import os, sys\nsys.stderr.write('flood\\n' * 1_000_000)\nsys.stderr.flush()\nos.execv(sys.argv[1], sys.argv[1:])"
+    with Cluster() as cluster:
+        wrap_tree_executor(cluster, source)
+        cluster.start_network()
+        wait_for_value(lambda: "flood" in cluster.read_log(3))
+        cluster.wait_for_blocks(3, 3)
+        assert len(cluster.read_log(3)) < 1_000_000
+
+
+@pytest.mark.extended("needs 8 GiB of memory")
+@mark_known_bug(705)
+def test_bug_705_executor_with_excessive_memory_is_killed():
+    source = "import subprocess, sys\nleak = b'x' * (8 << 30)\nsubprocess.run([sys.argv[1]])"
+    with Cluster() as cluster:
+        wrap_tree_executor(cluster, source)
+        cluster.start_network()
         with check_regression():
-            assert poll_until(lambda: not has_process(wrapper_path), 10)
+            assert poll_until(lambda: "the executor was killed" in cluster.read_log(3), 20)

@@ -1,6 +1,7 @@
 //! The node's side of `spec/executor-protocol.md`. Every reply of an executor is untrusted input.
 
 mod conformance;
+mod diagnostics;
 mod pipe;
 mod process;
 mod sandbox;

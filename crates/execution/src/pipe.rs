@@ -4,13 +4,14 @@ use std::io::{self, ErrorKind, Read, Write};
 use std::os::fd::{AsRawFd, RawFd};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
-use std::process::{Child, ChildStderr, ChildStdin, ChildStdout, Command, ExitStatus, Stdio};
+use std::process::{Child, ChildStdin, ChildStdout, Command, ExitStatus, Stdio};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 
+use crate::diagnostics::forward_diagnostics;
 use crate::sandbox::{ProcessGroup, confine_command, raise_oom_score};
 
 pub(crate) const MAX_REQUEST_BYTES: usize = 1 << 30;
@@ -103,10 +104,13 @@ impl Pipe {
         let (timeout, waited) = (Duration::ZERO, Duration::ZERO);
         let group = ProcessGroup::new(child.id());
         let mut pipe = Self { child, group, input: Some(input), output, is_cancelled, timeout, waited };
+        pipe.group.kill_on_exit()?;
         pipe.group.start_monitor(thread_count)?;
         descriptors.into_iter().try_for_each(configure_descriptor)?;
         if let Some(diagnostics) = diagnostics {
-            std::thread::Builder::new().name("exec-stderr".into()).spawn(|| forward_diagnostics(diagnostics))?;
+            let process_id = pipe.child.id();
+            let forward = move || forward_diagnostics(process_id, diagnostics, io::stderr());
+            std::thread::Builder::new().name("exec-stderr".into()).spawn(forward)?;
         }
         Ok(pipe)
     }
@@ -259,18 +263,6 @@ impl Drop for Pipe {
         // Without the sandbox the child can leave its group. Both calls fail only if the process is already gone.
         let _ = self.child.kill();
         let _ = self.child.wait();
-    }
-}
-
-/// With an inherited descriptor, the executor could truncate the node's log or read its terminal.
-fn forward_diagnostics(mut diagnostics: ChildStderr) {
-    let mut buffer = [0; libc::PIPE_BUF];
-    while let Ok(length @ 1..) = diagnostics.read(&mut buffer) {
-        // An executor must not control its operator's terminal.
-        let is_control = |character: char| character.is_control() && !matches!(character, '\n' | '\t');
-        let text = String::from_utf8_lossy(&buffer[..length]).replace(is_control, "?");
-        // A failed write to the log must not stop the executor.
-        let _ = io::stderr().write_all(text.as_bytes());
     }
 }
 

@@ -4,6 +4,7 @@
 
 use std::fs;
 use std::io::{self, Write};
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::path::Path;
 use std::sync::{Arc, OnceLock, mpsc};
 use std::thread::JoinHandle;
@@ -15,6 +16,7 @@ const MAX_EXCESS_SAMPLES: usize = 3;
 /// Runnable threads for wrappers and I/O, beyond twice `thread_count` and one per core.
 const SPARE_THREAD_COUNT: usize = 8;
 const MAX_IDLE_THREAD_COUNT: usize = 512;
+const F_SETSIG: libc::c_int = 10;
 
 /// Makes the kernel kill the calling process and its descendants first when memory runs out. It does not allocate,
 /// so it can run between fork and exec.
@@ -29,18 +31,37 @@ pub(crate) struct ProcessGroup {
     violation: Arc<OnceLock<String>>,
     /// Dropping the sender stops the thread.
     monitor: Option<(mpsc::Sender<()>, JoinHandle<()>)>,
+    /// Both ends of a pipe, whose closing kills the group.
+    exit_pipe: Vec<OwnedFd>,
 }
 
 impl ProcessGroup {
     pub fn new(leader_id: u32) -> Self {
-        Self { id: Some(leader_id.cast_signed()), violation: Arc::default(), monitor: None }
+        Self { id: Some(leader_id.cast_signed()), violation: Arc::default(), monitor: None, exit_pipe: Vec::new() }
+    }
+
+    /// Makes the kernel kill the group when this process ends. A parent-death signal reaches only the leader, which
+    /// can also clear it.
+    pub fn kill_on_exit(&mut self) -> io::Result<()> {
+        let Some(id) = self.id else { return Ok(()) };
+        let (reader, writer) = io::pipe()?;
+        self.exit_pipe = vec![reader.into(), writer.into()];
+        // Whichever end is closed first, the kernel signals the owner of the other.
+        for descriptor in &self.exit_pipe {
+            for (command, value) in [(libc::F_SETOWN, -id), (F_SETSIG, libc::SIGKILL), (libc::F_SETFL, libc::O_ASYNC)] {
+                // SAFETY: the descriptor is open, and each command takes an integer.
+                if unsafe { libc::fcntl(descriptor.as_raw_fd(), command, value) } < 0 {
+                    return Err(io::Error::last_os_error());
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Kills the group once it has far more threads than `thread_count` (X4) allows.
     pub fn start_monitor(&mut self, thread_count: usize) -> io::Result<()> {
         let Some(id) = self.id else { return Ok(()) };
-        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-        let max_runnable = 2 * thread_count + core_count + SPARE_THREAD_COUNT;
+        let max_runnable = 2 * thread_count + count_visible_cores() + SPARE_THREAD_COUNT;
         let (violation, (sender, receiver)) = (Arc::clone(&self.violation), mpsc::channel());
         let thread = std::thread::Builder::new().name("exec-monitor".into()).spawn(move || {
             if let Some(message) = wait_for_violation(id, max_runnable, &receiver) {
@@ -65,6 +86,17 @@ impl ProcessGroup {
             // The thread has no result.
             let _ = thread.join();
         }
+    }
+}
+
+/// Ignores a CPU quota, which the sandbox hides from an executor that starts one thread per core.
+fn count_visible_cores() -> usize {
+    // SAFETY: all zeros is an empty `cpu_set_t`, and the size passed is its own.
+    unsafe {
+        let mut set: libc::cpu_set_t = std::mem::zeroed();
+        // The call fails only if the machine has more cores than the set holds.
+        let is_valid = libc::sched_getaffinity(0, size_of_val(&set), &mut set) == 0;
+        (if is_valid { libc::CPU_COUNT(&set) } else { libc::CPU_SETSIZE }) as usize
     }
 }
 

@@ -23,7 +23,7 @@ const UNCONDITIONAL_CALLS: &[c_long] = &[
     SYS_brk, SYS_mmap, SYS_munmap, SYS_mremap, SYS_mprotect, SYS_madvise, SYS_mincore, SYS_msync, SYS_mlock,
     SYS_munlock, SYS_membarrier, SYS_mbind, SYS_get_mempolicy, SYS_set_mempolicy,
     // Threads and child processes
-    SYS_clone, SYS_clone3, SYS_execve, SYS_execveat, SYS_exit, SYS_exit_group, SYS_wait4, SYS_waitid, SYS_futex,
+    SYS_execve, SYS_execveat, SYS_exit, SYS_exit_group, SYS_wait4, SYS_waitid, SYS_futex,
     SYS_set_robust_list, SYS_set_tid_address, SYS_rseq, SYS_sched_yield, SYS_sched_getaffinity, SYS_sched_getparam,
     SYS_sched_getscheduler, SYS_getpriority, SYS_getcpu,
     // Signal handling and time
@@ -73,6 +73,8 @@ pub(super) fn build_filter(has_signal_scope: bool) -> Result<BpfProgram, Backend
 fn list_conditional_calls() -> Vec<(c_long, Vec<Condition>)> {
     let socket_type_mask = !(SOCK_CLOEXEC | SOCK_NONBLOCK) as u32 as u64;
     let mut calls = vec![
+        // The node would never reap a sibling of the executor. `clone3` is omitted, because its flags are in memory.
+        (SYS_clone, vec![(0, MaskedEq(CLONE_PARENT as u64), 0)]),
         // Process id 0 is the caller.
         (SYS_prlimit64, vec![(0, Eq, 0)]),
         (SYS_sched_setaffinity, vec![(0, Eq, 0)]),
