@@ -10,11 +10,11 @@ A model tester found it on 04284e4. Two rows differed only in their labels, and 
 |---|---|
 | The label in the reference | A relabelled copy pays again |
 | Number by label, and let a row keep its occurrence when an equal one is removed | The first fix, withdrawn. It guessed without the journal: a relabelled copy exchanged the statuses, and bugs 827 and 828 paid twice |
-| A marker with the label of each equal row | Not built. Every copy could pair the rows, but it doubles their transactions |
+| Every copy reads each equal row's label from its marker | Not built |
 | **Labels in the journal that signs, and `unknown` elsewhere** | Chosen |
 
 **Test.** The `test_bug_209_*` in `crates/cli/tests/operations/pay_copies.rs`. Those of the re-sorted, relabelled and concurrent copies fail with the first fix. With the program of 04284e4, the statuses were exchanged.
 
-**Cost** (counted). 16 journal bytes for each payment. One block and one statement entry for a sender with equal rows of different labels. If only some of them settled, no other journal, and none of an earlier release, reports or retries them. A rejected row cannot be removed or corrected once a higher occurrence has settled, as in 04284e4.
+**Cost** (counted). 16 journal bytes for each payment. One block, and one statement entry for each payment of equal rows with different labels (bug 851). If only some of them settled, no other journal, and none of an earlier release, reports or retries them. A rejected row cannot be removed or corrected once a higher occurrence has settled, as in 04284e4.
 
 **Limit.** An earlier release reads no pairing marker. Without the journal, a file whose only equal row has another label is taken as relabelled.

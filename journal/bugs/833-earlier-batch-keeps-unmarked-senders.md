@@ -2,10 +2,11 @@
 
 A model tester found it in the fix of bug 108. An edited extract paid a row of the 17th sender again.
 
-**Cause.** A run whose rows had all settled returned before it sent the missing markers.
+**Cause.** 04284e4 marked only the 16 lowest senders, and a run whose rows had all settled returned before it sent the missing markers.
 
-**Fix.** It returns early only if every sender has its marker. The bug remains open until that run. A search of each sender's statement would close it, but every new batch would then compute 128 hashes for each earlier transfer. That was not built.
+**Fix.** It returns early only if every sender has its marker. A batch without any marker also searches each sender's statement for a row with its id, from its bound to the upgrade to rule version 3.
+A lookup of the marker at other accounts was rejected, because a batch id belongs to its sender.
 
-**Test.** `test_bug_833_*` in `crates/cli/tests/operations/pay_copies.rs`. Without the fix, the extract exited with 0. The one in `testing/regressions/` shows the remaining case.
+**Test.** `test_bug_833_*` in `crates/cli/tests/operations/pay_copies.rs` and `testing/regressions/`. Without the fixes, the extract was paid.
 
-**Cost** (counted). That run needs those senders' keys, and exits with 3 without them.
+**Cost** (counted, not timed). The repeated run needs those senders' keys. On a chain that ran rule version 2, a new batch without `--created-at` reads its senders' statements up to the upgrade, with 128 hashes for each transfer.

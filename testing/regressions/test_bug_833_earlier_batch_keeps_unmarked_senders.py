@@ -2,20 +2,24 @@
 
 import struct
 
+import pytest
+
 from cluster import Cluster
 from qledger.commitments import compute_hash
-from regression import check_regression, mark_known_bug
 
 
-@mark_known_bug(833)
-def test_bug_833_edited_row_of_an_unmarked_sender_is_not_paid():
-    with Cluster() as cluster:
+@pytest.mark.parametrize("is_upgraded", [False, True])
+def test_bug_833_edited_row_of_an_unmarked_sender_is_not_paid(is_upgraded):
+    with Cluster("--rule-version=2") as cluster:
         cluster.start_network()
         balance = cluster.get_balance(7)
         # For its 17th sender, 04284e4 sent only the row (K22).
         reference = compute_hash(0x31, struct.pack("<I7sIIQII", 7, b"january", 17, 7, 700, 0, 0))[:16]
         cluster.run_command(f"transfer --from=17 --to=7 --amount=700 --reference={reference.hex()}")
+        if is_upgraded:
+            cluster.record_change("upgrade")
+            cluster.wait_for_blocks(0, 3)
         (cluster.directory / "rows.csv").write_text("from,to,amount\n17,7,750\n")
         cluster.try_command("pay rows.csv --batch-id=january --total=750")
-        with check_regression():
-            assert cluster.get_balance(7) - balance == 700
+        assert cluster.get_balance(7) - balance == 700
+        cluster.run_command("pay rows.csv --batch-id=february --total=750")

@@ -31,8 +31,12 @@ struct Header {
     version: u32,
     chain_id: Hash,
     committed_length: u64,
-    /// The complement of `committed_length`, which exposes damage to it.
-    length_complement: u64,
+    /// The result of [`compute_check`], which exposes damage.
+    check: u64,
+}
+
+fn compute_check(version: u32, committed_length: u64) -> u64 {
+    !committed_length ^ if version < 3 { 0 } else { u64::from(version) }
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -123,10 +127,9 @@ impl Journal {
     pub fn read_file(file: File) -> Result<Self> {
         let mut reader = BufReader::new(file.try_clone()?);
         let header = Header::deserialize_reader(&mut reader).ok().filter(|header| header.magic == MAGIC);
-        let Header { version, chain_id, committed_length, length_complement, .. } =
-            header.context("it is no payment journal")?;
+        let Header { version, chain_id, committed_length, check, .. } = header.context("it is no payment journal")?;
         ensure!((1..=VERSION).contains(&version), "its version is {version}, expected 1 to {VERSION}");
-        ensure!(committed_length == !length_complement, "its header is damaged");
+        ensure!(check == compute_check(version, committed_length), "its header is damaged");
         let mut journal = Self::new(file, chain_id, committed_length);
         let mut offset = HEADER_BYTES;
         while offset < committed_length {
@@ -193,8 +196,8 @@ impl Journal {
     }
 
     fn write_header(&self, committed_length: u64) -> Result<()> {
-        let (chain_id, length_complement) = (self.chain_id, !committed_length);
-        let header = Header { magic: MAGIC, version: VERSION, chain_id, committed_length, length_complement };
+        let (chain_id, check) = (self.chain_id, compute_check(VERSION, committed_length));
+        let header = Header { magic: MAGIC, version: VERSION, chain_id, committed_length, check };
         self.file.write_all_at(&encode(&header), 0)?;
         Ok(self.file.sync_data()?)
     }
@@ -262,7 +265,8 @@ mod tests {
         std::fs::write(&path, [&bytes, &b"torn frame"[..]].concat()).unwrap();
         let entry = Entry::Resolved(vec![(0, Resolution::Expired)]);
         Journal::open(&path, Hash::ZERO, "batch").unwrap().append_entry(entry).unwrap();
-        let expected = [Attempt { resolution: Some(Resolution::Expired), ..attempt }];
+        let expected =
+            [Attempt { resolution: Some(Resolution::Expired), label: Some(compute_label_digest("a")), ..attempt }];
         assert_eq!(Journal::open(&path, Hash::ZERO, "batch").unwrap().get_attempts(), expected);
 
         for offset in 1..bytes.len() {

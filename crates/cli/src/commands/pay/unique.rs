@@ -59,6 +59,9 @@ impl Sender {
         if has_version_1_rows || !has_marker {
             mark_unknown(self.check_version_1_history(&orders).await)?;
         }
+        if !has_marker {
+            mark_unknown(self.check_unmarked_senders().await)?;
+        }
         if !self.arguments.cancel && orders.iter().any(|order| order.generation > 0) {
             mark_unknown(self.check_unrecorded_rows(&registration, false).await)?;
         }
@@ -114,7 +117,7 @@ impl Sender {
             self.find_next_version(&self.build_registration().0, LookupPurpose::Report).await?;
         }
         self.fetch_other_versions().await?;
-        self.save_labels(|_| false)
+        self.save_labels(|_, _| false)
     }
 
     /// Whether the first file lacks one of `rows`. If an earlier release added that row, a correction has not closed it.

@@ -5,7 +5,7 @@ use std::collections::{BTreeSet, HashSet};
 use anyhow::{Context, Result, bail};
 use qledger_client::{CheckOptions, Payment, SentPayments};
 use qledger_schema::ReceiptView;
-use qledger_types::TransactionKind;
+use qledger_types::{Height, TransactionKind};
 
 use super::attempt::Attempt;
 use super::batch::{Order, Registration, RowId};
@@ -26,6 +26,39 @@ impl Sender {
             Some(marker) => marker.height,
             None => self.get_bound().await?.unwrap_or(0),
         };
+        let last_height = self.client.get_verified_height();
+        if let Some(RowId { from, to, amount, .. }) = self.find_unknown_row(after_height, last_height).await? {
+            bail!(
+                "another copy of the file has added or corrected rows, and has paid this one: from {from}, to {to}, \
+                 amount {amount}. Continue the batch with that version of the file"
+            );
+        }
+        Ok(())
+    }
+
+    /// Fails if a sender without a marker has paid a row of this batch. Before rule version 3, which requires the
+    /// current release, only the 16 lowest senders of a file may have sent one.
+    pub async fn check_unmarked_senders(&self) -> Result<()> {
+        let window = self.client.get_window()?;
+        let after_height = self.get_bound().await?.unwrap_or(0).max(window.upgrade_height);
+        let last_height = if window.rule_version < 3 { window.height } else { window.last_unprotected_height };
+        if after_height >= last_height {
+            return Ok(());
+        }
+        let row = self.find_unknown_row(after_height, last_height).await;
+        let row = row.context("cannot verify that no earlier release has used this batch id; give its --created-at")?;
+        if let Some(RowId { from, to, amount, .. }) = row {
+            bail!(
+                "batch id {:?} was already used for other rows, such as: from {from}, to {to}, amount {amount}. Continue \
+                 that batch with its first file or its --journal, and give a new batch a new --batch-id",
+                self.batch_id
+            );
+        }
+        Ok(())
+    }
+
+    /// A row of this batch that a sender has paid in these heights, and that neither the file nor the journal has.
+    async fn find_unknown_row(&self, after_height: Height, last_height: Height) -> Result<Option<RowId>> {
         let mut known_rows: HashSet<_> = self.rows.iter().copied().collect();
         known_rows.extend(self.journal.lock().get_attempts().iter().map(Attempt::get_row));
         let known_ids: HashSet<_> =
@@ -40,19 +73,13 @@ impl Sender {
             let mut orders = Order { row, generation: 0, unused_through: None }.list_generations();
             orders.any(|order| order.derive_reference(&self.batch_id) == receipt.reference).then_some(row)
         };
-        let last_height = self.client.get_verified_height();
         for from in BTreeSet::from_iter(known_rows.iter().map(|row| row.from)) {
             let inspect = |sent: &SentPayments| sent.list_receipts().find_map(find_row);
             let row = self.client.read_sent_payments(from, after_height, last_height, inspect).await;
-            if let Some(RowId { to, amount, .. }) =
-                row.with_context(|| format!("cannot read the statement of account {from}"))?
-            {
-                bail!(
-                    "another copy of the file has added or corrected rows, and has paid this one: from {from}, to {to}, \
-                     amount {amount}. Continue the batch with that version of the file"
-                );
+            if let Some(row) = row.with_context(|| format!("cannot read the statement of account {from}"))? {
+                return Ok(Some(row));
             }
         }
-        Ok(())
+        Ok(None)
     }
 }
