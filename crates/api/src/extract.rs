@@ -32,8 +32,8 @@ impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for Query<T> {
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> ApiResult<Self> {
         let query = axum::extract::Query::try_from_uri(&parts.uri)?.0;
-        let mut pairs = parts.uri.query().unwrap_or_default().split('&').filter_map(|pair| pair.split_once('='));
-        match pairs.find(|(_, value)| value.parse::<u64>().is_ok_and(|value| value > MAX_INTEGER)) {
+        let pairs: Vec<(String, String)> = axum::extract::Query::try_from_uri(&parts.uri)?.0;
+        match pairs.iter().find(|(_, value)| value.parse::<u64>().is_ok_and(|value| value > MAX_INTEGER)) {
             Some((name, value)) => {
                 Err(ApiError::from_request(format!("{name} is {value:.40}, expected at most {MAX_INTEGER}")))
             }

@@ -96,9 +96,32 @@ impl OpeningBudgets {
     /// Frees what is obsolete once the receipts of `height` are recorded.
     pub fn finish_block(&mut self, height: Height) {
         let now = Instant::now();
-        self.deposits.retain(|id, _| id.get_expiry_height() > height);
+        let expired_ids = Vec::from_iter(self.deposits.keys().filter(|id| id.get_expiry_height() <= height).copied());
+        expired_ids.iter().for_each(|id| self.refund_deposit(id));
         self.deposits.shrink_to(2 * self.deposits.len());
         self.full_times.retain(|_, time| *time > now);
         self.full_times.shrink_to(2 * self.full_times.len());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn test_bug_850_expired_opening_is_refunded() {
+        let limits = Limits { account_openings_per_hour: 1.try_into().unwrap(), ..Limits::default() };
+        let mut budgets = OpeningBudgets::new(&limits);
+        let mut body: TransactionBody = zerocopy::FromZeros::new_zeroed();
+        body.kind = TransactionKind::OpenAccount as u8;
+        let mut charge_opening = |budgets: &mut OpeningBudgets, expiry_height: Height| {
+            body.expiry_height = expiry_height.into();
+            budgets.charge_transaction(&"member".into(), &body.compute_id(&qledger_types::Hash::ZERO), &body)
+        };
+        assert_eq!(charge_opening(&mut budgets, 5), Ok(()));
+        budgets.finish_block(4);
+        assert_eq!(charge_opening(&mut budgets, 9), Err(Refusal::OpeningBudget));
+        budgets.finish_block(5);
+        assert_eq!(charge_opening(&mut budgets, 9), Ok(()));
     }
 }

@@ -132,8 +132,11 @@ impl NetworkConfig {
     }
 }
 
-fn check_address(name: &str, address: &str, min_port: u16) -> Result<()> {
-    let port = address.rsplit_once(':').filter(|(host, _)| !host.is_empty()).map(|(_, port)| port.parse::<u16>());
+pub fn check_address(name: &str, address: &str, min_port: u16) -> Result<()> {
+    let is_name_character = |character: char| character.is_ascii_alphanumeric() || ".-_".contains(character);
+    let is_host =
+        |host: &str| address.parse::<SocketAddr>().is_ok() || (!host.is_empty() && host.chars().all(is_name_character));
+    let port = address.rsplit_once(':').filter(|(host, _)| is_host(host)).map(|(_, port)| port.parse::<u16>());
     ensure!(matches!(port, Some(Ok(port)) if port >= min_port), "{name} {address:?} is not of the form host:port");
     Ok(())
 }
@@ -286,6 +289,9 @@ impl Config {
 
     pub fn validate_settings(&self) -> Result<()> {
         ensure!(self.version == CONFIG_VERSION, "version is {}, expected {CONFIG_VERSION}", self.version);
+        // An executor may require the path of its checkpoint to be text.
+        let data_dir = std::path::absolute(&self.data_dir)?;
+        ensure!(data_dir.to_str().is_some(), "the path of data_dir is {data_dir:?}, expected UTF-8");
         let ThreadConfig { io, verification, blocking, sync, executor } = self.threads;
         let counts = [
             ("io", io),

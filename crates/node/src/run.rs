@@ -33,8 +33,9 @@ use crate::verification::VerificationPool;
 use crate::{Config, Interceptor};
 
 const API_DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
-/// Everything confirmed is already durable, so abandoning a slow shutdown loses nothing.
-const CLOSE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Everything confirmed is already durable, so abandoning a slow shutdown loses nothing. It exceeds the timeout of a
+/// request to a remote signer, which the close waits for.
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Runs a node until SIGINT, SIGTERM or a fatal error. It builds its own runtime, and the process should exit after it.
 pub fn run(config: Config) -> Result<()> {
@@ -73,6 +74,8 @@ fn build_runtime(thread_name: &str, threads: &ThreadConfig) -> std::io::Result<R
 
 async fn serve_node(config: Config, interceptor: Arc<dyn Interceptor>, api_runtime: &Handle) -> Result<()> {
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    // The API reloads its files on this signal. Until it has started, the default action would kill the node.
+    let _hangup = signal(SignalKind::hangup())?;
     let node = start_node(config, interceptor)?;
     let admin_server = AdminServer::bind(node.clone())?;
     // A socket belongs to the runtime that opens it.

@@ -99,7 +99,9 @@ impl DataDirectory {
             fs::create_dir_all(&subdirectory).map_write_error(&subdirectory)?;
             sync_path(&subdirectory).map_write_error(&subdirectory)?;
         }
-        sync_path(path).and_then(|()| sync_parent(path)).map_write_error(path)?;
+        sync_path(path).map_write_error(path)?;
+        // A parent that cannot be opened, as with mode 0711, is synced with its whole file system.
+        sync_parent(path).or_else(|_| sync_file_system(&lock)).map_write_error(path)?;
         Ok(Arc::new(Self { path: path.into(), chain_id, counters, _lock: lock }))
     }
 
@@ -183,4 +185,10 @@ impl DataDirectory {
     pub fn open_disputed_block(&self) -> Result<(RecordFile<DisputedBlock>, Option<DisputedBlock>)> {
         RecordFile::open(self.path.join(DISPUTED_BLOCK_FILE))
     }
+}
+
+fn sync_file_system(file: &File) -> std::io::Result<()> {
+    // SAFETY: the descriptor is open.
+    let status = unsafe { libc::syncfs(std::os::fd::AsRawFd::as_raw_fd(file)) };
+    if status == 0 { Ok(()) } else { Err(std::io::Error::last_os_error()) }
 }

@@ -3,11 +3,14 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use anyhow::Result;
 use qledger_node::key_file::open_key;
 use qledger_node::signer::{ServerOptions, SignerServer};
 use qledger_types::PublicKey;
+use signal_hook::consts::{SIGINT, SIGTERM};
 
 use super::key::parse_public_key;
 use crate::files::read_genesis;
@@ -32,6 +35,10 @@ pub struct Arguments {
 
 pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
     let Arguments { genesis, key, data_dir: data_directory, listen_address, client_keys } = arguments;
+    // A container's first process ignores a signal without a handler. The record is synced before each signature.
+    for signal in [SIGINT, SIGTERM] {
+        signal_hook::flag::register_conditional_shutdown(signal, 0, Arc::new(AtomicBool::new(true)))?;
+    }
     let (genesis, key) = (read_genesis(&genesis)?, open_key(&key).map_err(mark_pin_error)?);
     let public_key = key.get_public_key();
     let _log_guard = qledger_node::install_subscriber(&Default::default());

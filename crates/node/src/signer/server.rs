@@ -62,6 +62,7 @@ impl SignerServer {
         let listener =
             TcpListener::bind(listen_address).with_context(|| format!("cannot listen on {listen_address}"))?;
         let directory = DataDirectory::open(&data_directory, chain_id)?;
+        crate::access::restrict_data_dir(&data_directory)?;
         let signer = LocalSigner::open(&genesis, key.clone(), Arc::new(ChainVerifier(chain_id)), directory)?;
         Ok(Arc::new(Self {
             listener,

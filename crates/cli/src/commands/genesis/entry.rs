@@ -63,6 +63,7 @@ pub fn write_entry(arguments: Arguments) -> Result<()> {
     let signing_key = open_key(&arguments.operator_key)?;
     let operator_key = signing_key.get_public_key();
     ensure!(key != operator_key, "--validator-key equals --operator-key, but the node must not hold the operator key");
+    qledger_node::config::check_address("--address", &address, 1)?;
     let entry = ValidatorEntry { name, operator, operator_key, key, address, stake, implementation: 0 };
     check_entry(&entry)?;
     let entry = entry.try_sign(&compute_signing_context(&network_name, &implementation), &signing_key)?;

@@ -316,6 +316,7 @@ fn check_approver(genesis: &Genesis, change: &Change, key: PublicKey, key_path: 
 
 fn sign_rotation(arguments: RotateArguments) -> Result<()> {
     let RotateArguments { validator, validator_key, address, operator_key, destination } = arguments;
+    address.iter().try_for_each(|address| qledger_node::config::check_address("--address", address, 1))?;
     let output = destination.output.context("--output is required")?;
     let (genesis, membership) = fetch_membership(&destination.network)?;
     let current = membership.get_active(validator).with_context(|| format!("validator {validator} is not active"))?;
