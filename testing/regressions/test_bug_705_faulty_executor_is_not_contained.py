@@ -44,7 +44,7 @@ def test_bug_705_executor_ends_with_its_node():
 
 
 def test_bug_705_executor_cannot_flood_the_log():
-    source = "import os, sys\nsys.stderr.write('flood\\n' * 1_000_000)\nsys.stderr.flush()\nos.execv(sys.argv[1], sys.argv[1:])"
+    source = "import os, sys\nos.write(2, b'flood\\n' * 1_000_000)\nos.execv(sys.argv[1], sys.argv[1:])"
     with Cluster() as cluster:
         wrap_tree_executor(cluster, source)
         cluster.start_network()
