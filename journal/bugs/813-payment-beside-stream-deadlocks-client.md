@@ -1,13 +1,13 @@
-# Bug 813: A payment in a `select!` beside `stream_member_entries` deadlocks the Rust `Client` and all of its clones
+# Bug 813: A payment in a `select!` beside `stream_member_entries` deadlocks the Rust `Client`
 
-**Open.** A model tester found it on 04284e4.
+A model tester found it on 04284e4.
 
-**How it showed.** One task selects between the stream's next block and its next order, and awaits `send_payment` in that branch. With 100 ms blocks, a call with a 3 s timeout had not returned after 30 s, within 9 to 45 orders (measured, 3 of 3 runs). A clone's `get_account` hung too. With the stream in its own task, every call returns.
+**How it showed.** A call with a 3 s timeout had not returned after 30 s, nor had those of the client's clones.
 
-**Cause** (by reading). The stream keeps its unfinished future, which can be in `ChainState::merge_unless` (crates/client/src/state.rs), holding the async `writer` mutex across the sync of the head file. Nothing polls it, and every `load_head` and `save_head` waits for that mutex outside any timeout.
+**Cause.** The stream's future held the state's async mutex while nothing polled it. Five other locks were held across awaits too.
 
-**Elsewhere** (not run). Any retained call that is not polled, as in `buffered(n)`. `header_locks`, `height_search_lock`, `sent_payment_cache`, `last_survey` and `LOOKUP_PERMITS` are also held across awaits.
+**Fix.** The blocking task that writes the state holds its lock. The first survey, headers, receipts and the height search use a `Lease`, which expires. The waits for a statement's cache and for a lookup permit end at half of the timeout.
 
-**Suggested fix.** Let a spawned writer task publish the durable height on a `watch` channel, because a waiter that is not polled also blocks a fair mutex. Put both functions under the call's timeout.
+**Cost.** After an expiry the work is done twice.
 
-**Test.** `testing/regressions/test_bug_813_payment_beside_stream_deadlocks_client.py`, an expected failure.
+**Test.** `testing/regressions/test_bug_813_*.py`, and `bug_813_*` in `crates/client/src/lease.rs`.

@@ -1,13 +1,15 @@
-# Bug 814: On a 25 Mbit/s link, hedged copies of its own downloads make `cutoff balances` fail, although all nodes are healthy
+# Bug 814: On a 25 Mbit/s link, hedged copies of its own downloads make `cutoff balances` fail
 
-**Open.** A model tester found it on 04284e4.
+A model tester found it on 04284e4.
 
-**How it showed.** With 1,000,000 accounts and four listed nodes behind one downlink, the command fails after 62 s and 194 MB (measured, 3 of 3 runs). With one listed node it succeeds after 16 s and 49 MB. At 50 Mbit/s it passes, and at 16 Mbit/s it fails even with one node.
+**How it showed.** With 1,000,000 accounts and four nodes, the command failed after 62 s and 194 MB. With one node it took 16 s and 49 MB.
 
-**Cause** (by reading). Four pages are downloaded at once (crates/client/src/cutoff.rs). A download is hedged after a fixed 3 s although its bytes arrive (failover/hedging.rs), and `get_bytes` (raw.rs) limits the whole response to 10 s, whatever `--timeout` is. Each copy restarts from its first byte.
+**Cause.** A download was hedged after 3 s, and failed after 10 s, although its bytes arrived.
 
-**Elsewhere** (not run). Full blocks' receipts in the other cut-offs, statements and streams, `get_bodies`, and the SDK.
+**Fix.** In both libraries, arriving bytes extend a request's timeout (K27), and a download is not hedged while its node sends over 128 KiB/s (K10).
 
-**Suggested fix.** Hedge or time out a download only when no bytes arrive for an interval, and bound it in total by the call's timeout.
+**Options.** Hedging only after silence would let one node hold a download until the timeout.
 
-**Test.** `testing/regressions/test_bug_814_hedged_downloads_fail_cutoff.py`, an expected failure.
+**Cost.** A faulty node that sends useless bytes delays a download by half of the call's timeout instead of 3 s.
+
+**Test.** `testing/regressions/test_bug_814_*.py`, and `test_bug_814_*` in `test_sdk_connections.py`.

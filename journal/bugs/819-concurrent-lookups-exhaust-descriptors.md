@@ -1,13 +1,15 @@
-# Bug 819: 400 concurrent `send_payment` calls that need a lookup exhaust the file descriptors of a Rust gateway
+# Bug 819: 400 concurrent `send_payment` calls that need a lookup exhaust a Rust gateway's file descriptors
 
-**Open.** A model tester found it on 04284e4.
+A model tester found it on 04284e4.
 
-**How it showed.** Four healthy nodes are listed over HTTP/1.1, with a limit of 1,024 descriptors. Of three rounds of 400 payments without a creation time, about 146 of the first and all of the third were `Unknown`, with "Too many open files" (measured, 2 of 2 runs). With a recent creation time none fails.
+**How it showed.** With a limit of 1,024 descriptors, hundreds of payments were `Unknown`, with "Too many open files".
 
-**Cause** (by reading). Each call sends its own lookup to every node (`search_indexes`, crates/client/src/payment_lookup.rs). `LOOKUP_PERMITS` covers only `check_unprotected_bodies`, and `RawClient` keeps any number of idle connections for 20 s.
+**Cause.** Each call sent its own lookup to every node, and over HTTP/1.1 each has a connection.
 
-**Elsewhere** (not run). A gateway's retries after an outage, `adopt_payment_results`, `find_payment`, `get_payment_view` of a hold, and `get_account`.
+**Fix.** The verifying client keeps 16 to 64 reads open per node, and queues the others. Probes, submissions, which are coalesced, and HTTP/2 are exempt.
 
-**Suggested fix.** Coalesce lookups, as the SDK does. Limit the open and the idle HTTP/1.1 connections per node.
+**Options.** Coalescing lookups would not cover the other reads. It was not built.
 
-**Test.** `testing/regressions/test_bug_819_concurrent_lookups_exhaust_descriptors.py`, an expected failure.
+**Cost.** Over HTTP/1.1 each read is a task, and a node gets at most 64 reads per round trip.
+
+**Test.** `testing/regressions/test_bug_819_*.py`.

@@ -1,13 +1,13 @@
-# Bug 821: With 50 ms blocks and a round trip of 40 ms, `stream_receipts` falls behind an idle chain without limit
+# Bug 821: With 50 ms blocks and a round trip of 40 ms, a verified stream falls behind without limit
 
-**Open.** A model tester found it on 04284e4.
+A model tester found it on 04284e4.
 
-**How it showed.** The SDK's stream read 11 blocks/s, and was 239 blocks behind after 30 s, without an error (measured, 2 of 2 runs). One-second blocks are affected above a round trip of about 500 ms (extrapolated).
+**How it showed.** The SDK's stream read 11 blocks/s, and was 239 blocks behind after 30 s.
 
-**Cause.** `iterate_receipts` (sdk/python/qledger/stream.py) makes two sequential requests for each block, also for an empty one and when it is behind.
+**Cause.** Each block took two sequential requests. A stream never learned that later blocks were final.
 
-**Elsewhere** (not run). The SDK's `iterate_member_entries`, `get_supply` and `get_member_snapshot`, the Rust `VerifiedStream`, and `cutoff statement --follow`.
+**Fix.** Every stream and cut-off of both libraries waits with `blocks/latest`. While behind, it requests 32 headers and the receipts of 4 blocks at once.
 
-**Suggested fix.** Prefetch a window of finalized blocks that is bounded in bytes, or serve a range of headers and receipts in one request.
+**Cost.** A stream that is behind holds 4 blocks' receipts instead of 1.
 
-**Test.** `testing/regressions/test_bug_821_verified_stream_falls_behind.py`, an expected failure.
+**Test.** `testing/regressions/test_bug_821_*.py`, and `test_headers_are_requested_concurrently` in `test_sdk_state.py`.

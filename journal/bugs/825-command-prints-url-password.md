@@ -1,11 +1,13 @@
 # Bug 825: The commands accept a node URL with a password, and print and store that password
 
-**Open.** A model tester found it on 04284e4.
+A model tester found it on 04284e4.
 
-**How it showed.** `qledger balance 1 --node http://user:PASSWORD@HOST:PORT`, while that node is down, puts the password into its error and into `nodes.json` (3 of 3 runs). The SDK refuses such a URL.
+**How it showed.** While the node was down, the password of `--node http://user:PASSWORD@HOST:PORT` appeared in the error and in `nodes.json`.
 
-**Cause.** `RawClient::new` (crates/client/src/raw.rs) checks only the scheme, and keeps the unparsed text. So it also accepts a query or a trailing space, with which every request fails.
+**Cause.** `RawClient::new` checked only the scheme, and kept the unparsed text. The SDK quoted a URL with a query or an invalid port.
 
-**Suggested fix.** Refuse user information, a query and a fragment, and keep the parsed URL.
+**Fix.** Both libraries refuse a URL with `@`, `?` or `#` before any error can quote it. Rust keeps the parsed URL. `--help` hides the value of `QLEDGER_NODES`.
 
-**Test.** `testing/regressions/test_bug_825_command_prints_url_password.py`, an expected failure.
+**Cost.** Basic authentication through the URL, which no page documented, no longer works.
+
+**Test.** `testing/regressions/test_bug_825_*.py`, and `test_bug_825_*` in `sdk/python/tests/test_sdk_connections.py`.

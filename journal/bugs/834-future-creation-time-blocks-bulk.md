@@ -1,11 +1,13 @@
-# Bug 834: In the Rust client, one payment with a future creation time keeps the other payments of `send_payments` unpaid
+# Bug 834: In the Rust client, one payment with a future creation time keeps the others unpaid
 
-**Open.** A model tester found it on 3a4ee6e.
+A model tester found it on 3a4ee6e.
 
-**How it showed.** Beside one payment whose `created_at_ms` is an hour ahead, 100 valid ones are `Unknown` with "the creation time is in the future" (3 of 3 runs).
+**How it showed.** Beside one payment whose `created_at_ms` was an hour ahead, 100 valid ones were `Unknown`.
 
-**Cause** (by reading). `resolve_bounds` (crates/client/src/window.rs) fails for the latest time, and `decide_payments` gives that error to the whole chunk.
+**Cause.** `resolve_bounds` failed for the latest time, and the whole chunk got that error.
 
-**Suggested fix.** Check each creation time in `check_references`, and record the error only for that payment.
+**Fix.** `check_references` records the error for that payment only. The SDK raises `ValueError` for such an argument before it sends anything, as for any other invalid one.
 
-**Test.** None yet.
+**Cost.** None.
+
+**Test.** `bug_834_*` in `crates/api/tests/api/client_creation_time.rs`.

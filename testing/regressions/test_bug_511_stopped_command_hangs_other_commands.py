@@ -14,7 +14,6 @@ from cluster_clients import create_client, open_account
 from isolation import start_call
 from polling import SETUP_TIMEOUT_S, poll_until, wait_for_value
 from proxies import is_submission, start_http_proxy
-from regression import check_regression, mark_known_bug
 
 DAEMON_SOURCE = """
 import fcntl, os, pathlib, select, threading, time
@@ -60,7 +59,6 @@ def stop_while_locking(cluster, process):
             return
 
 
-@mark_known_bug(511)
 def test_bug_511_stopped_command_blocks_no_other_client():
     is_submitted, is_released = threading.Event(), threading.Event()
 
@@ -73,7 +71,7 @@ def test_bug_511_stopped_command_blocks_no_other_client():
     with Cluster(interval_ms=50) as cluster:
         cluster.start_network()
         cluster.record_change("membership propose member bank --account=10")
-        sender, client = open_account(cluster), create_client(cluster, timeout_s=2)
+        sender, client = open_account(cluster), create_client(cluster, timeout_s=10)
         follower = cluster.start_command("cutoff statement 1 --after=0 --follow")
         commands = [
             cluster.start_command(f"{TRANSFER} --timeout=12", nodes=[start_http_proxy(cluster, delay_submission)])
@@ -87,12 +85,10 @@ def test_bug_511_stopped_command_blocks_no_other_client():
             start_call(client.send_payment, sender.key, sender.create_payment()),
             start_call(client.get_account, 1),
         ]
-        blocked_count = len(wait(calls, 45).not_done)
-        with check_regression():
-            assert blocked_count == 0
+        assert not wait(calls, 45).not_done
+        assert (commands[2].returncode, calls[-1].exception()) == (0, None)
 
 
-@mark_known_bug(511)
 def test_bug_511_forked_child_blocks_no_other_client():
     with Cluster(interval_ms=100) as cluster:
         cluster.start_network()
@@ -103,5 +99,4 @@ def test_bug_511_forked_child_blocks_no_other_client():
             assert parent.wait(SETUP_TIMEOUT_S) == 0
             transfer = cluster.start_command(f"{TRANSFER} --timeout=10")
             poll_until(lambda: transfer.poll() is not None, 20)
-            with check_regression():
-                assert transfer.returncode == 0
+            assert transfer.returncode == 0

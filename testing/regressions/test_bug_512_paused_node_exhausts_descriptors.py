@@ -12,7 +12,6 @@ from cluster_clients import create_client, open_account
 from isolation import call_in_subprocess, start_call
 from polling import SETUP_TIMEOUT_S
 from qledger import Hold
-from regression import check_regression, mark_known_bug
 
 
 def count_results():
@@ -41,8 +40,6 @@ def count_results():
         return Counter(results)
 
 
-@mark_known_bug(512)
 def test_bug_512_paused_node_fails_no_call():
     result_counts = call_in_subprocess(count_results)
-    with check_regression():
-        assert set(result_counts) == {"PaymentView", "Settled"}, result_counts
+    assert set(result_counts) == {"PaymentView", "Settled"}, result_counts

@@ -9,7 +9,6 @@ from cluster_clients import create_client, open_account
 from isolation import start_call
 from proxies import start_http_proxy
 from qledger import Settled
-from regression import check_regression, mark_known_bug
 
 
 def send_slow_header():
@@ -19,7 +18,6 @@ def send_slow_header():
         yield b"a"
 
 
-@mark_known_bug(514)
 def test_bug_514_slow_header_delays_no_payment():
     def handle_request(path, body, forward):
         if re.match(r"/v1/blocks/\d+(\?|$)", path):
@@ -38,5 +36,4 @@ def test_bug_514_slow_header_delays_no_payment():
             calls.append(start_call(client.send_payment, sender.key, sender.create_payment()))
             time.sleep(2)
         outcomes = [type(call.result()) for call in wait(calls, 20).done]
-        with check_regression():
-            assert outcomes == [Settled] * 5
+        assert outcomes == [Settled] * 5

@@ -11,7 +11,6 @@ from cluster_clients import open_account
 from isolation import call_in_subprocess, start_call
 from polling import wait_for_value
 from qledger import Client, Settled, read_genesis
-from regression import check_regression, mark_known_bug
 
 
 def detect_hang():
@@ -38,8 +37,6 @@ def detect_hang():
         return False
 
 
-@mark_known_bug(515)
 def test_bug_515_interrupt_does_not_hang_later_payments():
     is_hanging = call_in_subprocess(detect_hang)
-    with check_regression():
-        assert not is_hanging
+    assert not is_hanging

@@ -5,7 +5,6 @@ import time
 
 from cluster import Cluster
 from proxies import LOOKUP_PATH, SUBMISSION_PATH, TcpProxy, start_http_proxy
-from regression import check_regression, mark_known_bug
 
 
 def list_nodes(cluster, handle_request):
@@ -21,7 +20,6 @@ def pay_batch(cluster, machine, options="", nodes=(0, 1)):
     return cluster.try_command(f"pay {machine}.csv --batch-id=first --total=40 {options}", machine=machine, nodes=nodes)
 
 
-@mark_known_bug(516)
 def test_bug_516_slow_proofs_do_not_extend_the_timeout():
     def delay_proofs(path, body, forward):
         if path.startswith(f"{SUBMISSION_PATH}/") and not body:
@@ -34,11 +32,9 @@ def test_bug_516_slow_proofs_do_not_extend_the_timeout():
         start_time = time.monotonic()
         pay_batch(cluster, "b", "--timeout=3", list_nodes(cluster, delay_proofs))
         duration_s = time.monotonic() - start_time
-        with check_regression():
-            assert duration_s < 15
+        assert duration_s < 15
 
 
-@mark_known_bug(516)
 def test_bug_516_claimed_receipt_in_a_pruned_block_fails_no_batch():
     def claim_receipt(path, body, forward):
         status, content = forward(0)
@@ -55,5 +51,4 @@ def test_bug_516_claimed_receipt_in_a_pruned_block_fails_no_batch():
         cluster.wait_for_pruning(receipt["height"], *cluster.indexes)
         options, nodes = f"--timeout=3 --unused-through={cluster.get_height()}", list_nodes(cluster, claim_receipt)
         results = [pay_batch(cluster, "b", options, nodes) for _ in range(2)]
-        with check_regression():
-            assert results[-1].returncode == 0, results[-1].stderr
+        assert results[-1].returncode == 0, results[-1].stderr

@@ -10,11 +10,9 @@ from cluster_operations import rotate_validator_key
 from isolation import start_call
 from polling import SETUP_TIMEOUT_S
 from qledger import BlockEnd, Cursor
-from regression import check_regression, mark_known_bug
 
 
 @pytest.mark.extended("takes about five minutes")
-@mark_known_bug(517)
 def test_bug_517_full_header_cache_does_not_prevent_old_reads():
     with Cluster(interval_ms=50) as cluster:
         cluster.start_network()
@@ -40,5 +38,4 @@ def test_bug_517_full_header_cache_does_not_prevent_old_reads():
             lambda: next(client.stream_receipts([sender.id], Cursor(height))),
         ]
         errors = [start_call(call).exception(SETUP_TIMEOUT_S) for call in calls]
-        with check_regression():
-            assert not any(errors), errors
+        assert not any(errors), errors

@@ -9,13 +9,11 @@ from cluster_clients import format_current_time
 from cluster_operations import rotate_validator_key
 from polling import poll_until
 from proxies import TcpProxy
-from regression import check_regression, mark_known_bug
 
 DEFAULT_TIMEOUT_S = 30
 
 
 @pytest.mark.extended("takes about three minutes")
-@mark_known_bug(518)
 def test_bug_518_old_payment_is_shown_within_the_timeout():
     with Cluster(interval_ms=50) as cluster:
         cluster.start_network()
@@ -32,5 +30,4 @@ def test_bug_518_old_payment_is_shown_within_the_timeout():
         cluster.run_command("balance 0", nodes=nodes)
         commands = [cluster.start_command(line, nodes=nodes) for line in (transfer, f"payment {order}", "statement 0")]
         poll_until(lambda: all(command.poll() is not None for command in commands), DEFAULT_TIMEOUT_S)
-        with check_regression():
-            assert [command.poll() for command in commands] == [0, 0, 0]
+        assert [command.poll() for command in commands] == [0, 0, 0]

@@ -8,11 +8,9 @@ import pytest
 from cluster import Cluster
 from cluster_clients import format_current_time
 from cluster_operations import rotate_validator_key
-from regression import check_regression, mark_known_bug
 
 
 @pytest.mark.extended("takes about three minutes")
-@mark_known_bug(519)
 def test_bug_519_recent_order_settles_after_a_rotation():
     with Cluster(interval_ms=50) as cluster:
         cluster.start_network()
@@ -28,5 +26,4 @@ def test_bug_519_recent_order_settles_after_a_rotation():
         transfer = "transfer --from=1 --to=2 --amount=5"
         cluster.run_command(transfer, machine="b", nodes=[1, 3])
         result = cluster.try_command(f"{transfer} {order} --timeout=10", machine="b", nodes=[1, 3])
-        with check_regression():
-            assert result.returncode == 0, result.stderr
+        assert result.returncode == 0, result.stderr

@@ -6,7 +6,6 @@ import pytest
 
 from cluster import Cluster
 from isolation import DnsServer, call_in_subprocess
-from regression import check_regression, mark_known_bug
 
 TIMEOUT_S = 5
 HOSTS = ["node0.healthy.test", "node1.healthy.test", "node2.healthy.test", "node3.failed.test"]
@@ -27,8 +26,6 @@ def measure_commands():
 
 
 @pytest.mark.extended("needs namespaces")
-@mark_known_bug(520)
 def test_bug_520_dns_timeout_delays_no_command():
     results = call_in_subprocess(measure_commands, has_namespaces=True)
-    with check_regression():
-        assert all(status == 0 and duration_s <= TIMEOUT_S + 2 for status, duration_s in results), results
+    assert all(status == 0 and duration_s <= TIMEOUT_S + 2 for status, duration_s in results), results

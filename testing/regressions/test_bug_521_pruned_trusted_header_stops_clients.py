@@ -4,10 +4,8 @@ from cluster import Cluster
 from cluster_clients import create_client
 from isolation import start_call
 from polling import SETUP_TIMEOUT_S
-from regression import check_regression, mark_known_bug
 
 
-@mark_known_bug(521)
 def test_bug_521_verified_trusted_header_survives_pruning():
     with Cluster(interval_ms=100) as cluster:
         cluster.configure_nodes({"storage.checkpoint_interval": 4})
@@ -26,5 +24,4 @@ def test_bug_521_verified_trusted_header_survives_pruning():
         call = start_call(
             lambda: create_client(cluster, machine="b", trusted_header=header, timeout_s=5).get_account(1)
         )
-        with check_regression():
-            assert (result.returncode, call.exception(SETUP_TIMEOUT_S)) == (0, None), result.stderr
+        assert (result.returncode, call.exception(SETUP_TIMEOUT_S)) == (0, None), result.stderr

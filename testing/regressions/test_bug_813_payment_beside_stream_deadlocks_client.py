@@ -3,10 +3,8 @@
 from cluster import Cluster
 from cluster_clients import open_account
 from devnet_process import find_program
-from regression import check_regression, mark_known_bug
 
 
-@mark_known_bug(813)
 def test_bug_813_payment_beside_a_stream_returns():
     with Cluster(interval_ms=100) as cluster:
         cluster.start_network()
@@ -14,5 +12,4 @@ def test_bug_813_payment_beside_a_stream_returns():
         sender, urls = open_account(cluster), map(cluster.get_url, cluster.indexes)
         command_line = f"beside-stream {sender.chain_id.hex()} {sender.id} {sender.key_path.name}"
         hang_count = int(cluster.run_command(command_line, *urls, program=find_program("library-gateway")))
-        with check_regression():
-            assert hang_count == 0
+        assert hang_count == 0

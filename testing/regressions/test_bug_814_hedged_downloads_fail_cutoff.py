@@ -9,7 +9,6 @@ from contextlib import suppress
 from cluster import Cluster
 from isolation import start_call
 from proxies import start_server
-from regression import check_regression, mark_known_bug
 
 BYTES_PER_SECOND = 25e6 / 8
 
@@ -42,7 +41,6 @@ class SharedLink:
         return f"http://{start_server(cluster, Handler)}"
 
 
-@mark_known_bug(814)
 def test_bug_814_cutoff_completes_over_a_slow_link():
     with Cluster(account_count=1_000_000, interval_ms=1000) as cluster:
         cluster.start_network()
@@ -52,5 +50,4 @@ def test_bug_814_cutoff_completes_over_a_slow_link():
         result = cluster.try_command(
             "cutoff balances 1", machine="b", nodes=[link.start_proxy(cluster, index) for index in cluster.indexes]
         )
-        with check_regression():
-            assert result.returncode == 0, result.stderr
+        assert result.returncode == 0, result.stderr

@@ -5,10 +5,8 @@ import time
 from cluster import Cluster
 from cluster_clients import create_client
 from proxies import TcpProxy
-from regression import check_regression, mark_known_bug
 
 
-@mark_known_bug(821)
 def test_bug_821_stream_follows_the_chain_over_a_distant_link():
     with Cluster(interval_ms=50) as cluster:
         cluster.start_network()
@@ -18,5 +16,4 @@ def test_bug_821_stream_follows_the_chain_over_a_distant_link():
         ]
         events, deadline = create_client(cluster, nodes).stream_receipts([1]), time.monotonic() + 30
         height = next(event.height for event in events if time.monotonic() > deadline)
-        with check_regression():
-            assert cluster.get_height() - height <= 60
+        assert cluster.get_height() - height <= 60

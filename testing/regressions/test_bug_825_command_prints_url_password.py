@@ -1,17 +1,14 @@
 """A command must neither print nor store the password of a node URL."""
 
 from cluster import Cluster
-from regression import check_regression, mark_known_bug
 
 PASSWORD = "test-password"
 
 
-@mark_known_bug(825)
 def test_bug_825_url_password_is_not_disclosed():
     with Cluster() as cluster:
         result = cluster.try_command(
             "balance 1 --timeout=1", nodes=[f"http://user:{PASSWORD}@{cluster.api_addresses[0]}"]
         )
         stored_text = "".join(path.read_text() for path in cluster.directory.glob("state-a/**/nodes.json"))
-        with check_regression():
-            assert PASSWORD not in result.stdout + result.stderr + stored_text
+        assert PASSWORD not in result.stdout + result.stderr + stored_text

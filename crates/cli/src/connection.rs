@@ -18,7 +18,7 @@ pub struct NetworkArguments {
     #[arg(long, value_name = "DIR", env = "QLEDGER_DEVNET")]
     pub devnet: Option<PathBuf>,
     /// A node's base URL; repeat it or separate with commas for failover
-    #[arg(long = "node", value_name = "URL", env = "QLEDGER_NODES", value_delimiter = ',')]
+    #[arg(long = "node", value_name = "URL", env = "QLEDGER_NODES", hide_env_values = true, value_delimiter = ',')]
     pub urls: Vec<String>,
     /// The genesis document, against which every answer is verified
     #[arg(long, value_name = "FILE", env = "QLEDGER_GENESIS")]
@@ -85,5 +85,9 @@ pub fn remove_network_variables(command: clap::Command) -> clap::Command {
 
 /// Runs the asynchronous part of a command on the current thread.
 pub fn run_async<T>(future: impl Future<Output = Result<T>>) -> Result<T> {
-    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(future)
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let result = runtime.block_on(future);
+    // Dropping it would wait for the blocking tasks of abandoned calls, such as a write to a stalled disk.
+    runtime.shutdown_background();
+    result
 }

@@ -1,6 +1,6 @@
 //! What a client has verified: the memberships from genesis on, and recent headers.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use qledger_quorum::{VerificationError, verify_finality, verify_transition};
@@ -10,6 +10,9 @@ use qledger_types::{
 
 use crate::ProofError;
 
+/// A header of retired keys needs a hash chain up to this length. Beyond it, witnesses suffice.
+pub(crate) const MAX_REQUIRED_LINK_LENGTH: u64 = 2048;
+/// Besides the head and the hash chain (K5).
 const MAX_CACHED_HEADERS: usize = 4096;
 const MAX_CACHED_CERTIFICATES: usize = 256;
 
@@ -51,6 +54,8 @@ pub(crate) struct VerifiedChain {
     /// The certificates of lower epochs prove nothing, because former keys can forge them.
     first_trusted_epoch: u64,
     headers: BTreeMap<Height, VerifiedHeader>,
+    /// The heights of the headers that may be evicted, in the order of insertion.
+    eviction_queue: VecDeque<Height>,
     /// The verified certificates of the highest headers, as evidence in a conflict.
     certificates: BTreeMap<Height, Arc<CertifiedHeader>>,
     /// No answer relies on a header above this height, so a transition discards such a header without a conflict.
@@ -110,6 +115,7 @@ impl VerifiedChain {
             transitions: Vec::new(),
             first_trusted_epoch: 0,
             headers: BTreeMap::new(),
+            eviction_queue: VecDeque::new(),
             certificates: BTreeMap::new(),
             committed_height: 0,
         })
@@ -173,6 +179,17 @@ impl VerifiedChain {
         self.get_head().height.min(last_retired_height.saturating_add(1))
     }
 
+    /// The length of the longest hash chain. It covers the bound of every recent order.
+    pub fn get_max_link_length(&self) -> u64 {
+        MAX_REQUIRED_LINK_LENGTH.max(self.get_latest_membership().get_max_lifetime().map_or(0, u64::from))
+    }
+
+    /// What the last transition up to `height` certifies. It identifies the history of memberships up to there.
+    pub fn find_transition_value(&self, height: Height) -> Option<qledger_types::Value> {
+        let (certified, _) = self.transitions.iter().rfind(|(certified, _)| certified.header.height <= height)?;
+        Some(certified.certificate.value)
+    }
+
     /// A transition into a known epoch is compared with the known one.
     pub fn append_transition(&mut self, transition: &MembershipTransition) -> Result<(), ProofError> {
         let (certified, epoch) = (&transition.certified, transition.certified.header.membership_epoch);
@@ -215,6 +232,7 @@ impl VerifiedChain {
             self.headers = self.headers.split_off(&first_height);
             self.certificates = self.certificates.split_off(&first_height);
         }
+        self.eviction_queue.retain(|height| self.headers.contains_key(height));
         Ok(())
     }
 
@@ -294,6 +312,7 @@ impl VerifiedChain {
         let head = self.get_head();
         if head.membership_epoch < self.first_trusted_epoch && header.height > head.height.saturating_add(1) {
             self.headers.clear();
+            self.eviction_queue.clear();
         }
         self.certificates.entry(header.height).or_insert_with(|| Arc::new(certified.clone()));
         if self.certificates.len() > MAX_CACHED_CERTIFICATES {
@@ -309,9 +328,22 @@ impl VerifiedChain {
     }
 
     fn insert_header(&mut self, header: VerifiedHeader) {
-        if self.headers.len() >= MAX_CACHED_HEADERS && !self.headers.contains_key(&header.height) {
-            self.headers.pop_first();
+        let is_new = self.headers.insert(header.height, header).is_none();
+        // A link of the hash chain stays until the next retirement, because it costs every link above it.
+        let link_depth = self.get_first_trusted_height().checked_sub(header.height);
+        let is_link =
+            self.first_trusted_epoch > 0 && link_depth.is_some_and(|depth| depth <= self.get_max_link_length());
+        if is_new && !is_link {
+            self.eviction_queue.push_back(header.height);
         }
-        self.headers.insert(header.height, header);
+        while self.eviction_queue.len() > MAX_CACHED_HEADERS
+            && let Some(height) = self.eviction_queue.pop_front()
+        {
+            if height == self.get_head().height {
+                self.eviction_queue.push_back(height);
+            } else {
+                self.headers.remove(&height);
+            }
+        }
     }
 }

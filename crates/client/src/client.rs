@@ -2,14 +2,14 @@
 
 use std::collections::HashMap;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use qledger_schema::{AccountView, ErrorCode, EvidenceEntry, HaltReport};
 use qledger_types::{AccountId, CertifiedHeader, ChainVerifier, Genesis, Hash, Height, Membership, Receipt};
-use tokio::sync::OnceCell;
 
+use crate::lease::Lease;
 use crate::{
     ChainState, ClientError, ClientOptions, EvidenceProof, NodeSet, RECEIPT_PROOF_VERSION, RawClient, RequestKind,
     VerifiedHeader,
@@ -22,9 +22,11 @@ pub struct Client {
     genesis: Arc<Genesis>,
     chain_id: Hash,
     pub(crate) state: Arc<ChainState>,
-    pub(crate) last_survey: Arc<OnceCell<Mutex<crate::survey::SurveyRecord>>>,
+    pub(crate) last_survey: Arc<OnceLock<Mutex<crate::survey::SurveyRecord>>>,
+    pub(crate) first_survey_lease: Arc<Lease>,
     pub(crate) coalescer: Arc<crate::coalescing::Coalescer>,
-    pub(crate) height_search_lock: Arc<tokio::sync::RwLock<()>>,
+    pub(crate) height_search_lock: Arc<Lease>,
+    pub(crate) hash_chain_lease: Arc<Lease>,
     pub(crate) header_locks: Arc<crate::headers::HeaderLocks>,
     pub(crate) receipt_cache: Arc<crate::fetch::ReceiptCache>,
     pub(crate) sent_payment_cache: Arc<crate::sent_payments::SentPaymentCache>,
@@ -32,7 +34,8 @@ pub struct Client {
 
 impl Client {
     pub fn new(genesis: Genesis, urls: &[String], options: ClientOptions) -> Result<Self, ClientError> {
-        let (chain_id, state) = (genesis.compute_chain_id(), ChainState::open(&genesis, &options.state)?);
+        let (chain_id, state) =
+            (genesis.compute_chain_id(), ChainState::open(&genesis, &options.state)?.with_timeout(options.timeout));
         let block_interval = Duration::from_millis(genesis.parameters.block_interval_ms.into());
         Ok(Self {
             node_set: Arc::new(NodeSet::new(chain_id, block_interval, urls, options)?),
@@ -41,7 +44,9 @@ impl Client {
             state: Arc::new(state),
             last_survey: Arc::default(),
             coalescer: Arc::default(),
+            first_survey_lease: Arc::default(),
             height_search_lock: Arc::default(),
+            hash_chain_lease: Arc::default(),
             header_locks: Arc::default(),
             receipt_cache: Arc::default(),
             sent_payment_cache: Arc::default(),

@@ -15,6 +15,7 @@ use crate::{Client, ClientError, RawClient, RequestKind, VerifiedHeader};
 
 /// Pages or blocks that are downloaded and hashed at the same time.
 const CONCURRENT_DOWNLOADS: usize = 4;
+const CONCURRENT_HEADERS: usize = 32;
 
 async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
     tokio::task::spawn_blocking(work).await.expect("hashing does not panic")
@@ -215,12 +216,34 @@ impl Client {
         heights: RangeInclusive<Height>,
     ) -> impl Stream<Item = Result<(VerifiedHeader, Vec<Receipt>), ClientError>> + Unpin {
         let batches = stream::try_unfold(heights, move |mut heights| async move {
-            let finalized_count = self.get_verified_height().saturating_sub(*heights.start()) as usize + 1;
-            let batch = heights.by_ref().take(finalized_count.min(CONCURRENT_DOWNLOADS));
+            let block_count = Box::pin(self.prepare_blocks(heights.clone())).await?;
+            let batch = heights.by_ref().take(block_count);
             let blocks = futures_util::future::try_join_all(batch.map(|height| self.download_block(height))).await?;
             Ok::<_, ClientError>((!blocks.is_empty()).then(|| (stream::iter(blocks).map(Ok), heights)))
         });
         Box::pin(batches.try_flatten())
+    }
+
+    /// Waits until the first of `heights` is final, and returns how many of them to download at once (K15).
+    pub(crate) async fn prepare_blocks(&self, heights: RangeInclusive<Height>) -> Result<usize, ClientError> {
+        let first_height = *heights.start();
+        if heights.is_empty() {
+            return Ok(0);
+        }
+        if first_height > self.state.get_head().height {
+            // The latest header also shows how many further blocks are final.
+            let attempt = |node: RawClient| async move {
+                self.fetch_latest_header(&node.with_min_height(first_height.max(self.get_verified_height()))).await
+            };
+            self.run_call(RequestKind::NextBlock, attempt).await?;
+        }
+        let finalized = first_height..=self.state.get_head().height.clamp(first_height, *heights.end());
+        if self.state.chain.lock().get_header(first_height).is_none() {
+            let requests =
+                Vec::from_iter(finalized.clone().take(CONCURRENT_HEADERS).map(|height| self.get_header(height)));
+            futures_util::future::join_all(requests).await.remove(0)?;
+        }
+        Ok(finalized.take(CONCURRENT_DOWNLOADS).count())
     }
 
     /// Unlike [`Self::get_block_receipts`], it bypasses the cache and hashes on another thread.

@@ -1,24 +1,24 @@
 //! Fetches accounts and receipts from one node, and returns only what their proofs establish.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use qledger_schema::{AccountView, BlockProof, ErrorCode};
 use qledger_types::{AccountId, Hash, Height, Receipt, Salt, TransactionId, compute_receipts_root};
-use tokio::sync::OnceCell;
 
+use crate::lease::Lease;
 use crate::proof::{verify_account, verify_receipt};
 use crate::{Client, ClientError, RawClient};
 
 /// For more receipts of one block than this, downloading all of its receipts is cheaper than a proof for each.
-const MAX_PROOFS_PER_BLOCK: usize = 16;
+pub(crate) const MAX_PROOFS_PER_BLOCK: usize = 16;
 const MAX_CACHED_RECEIPT_LISTS: usize = 4;
 
 /// Keyed by height, `receipts_root` and node URL. Concurrent calls share a download from one node, and a hedged request
 /// does not wait for the download that it bypasses.
-pub(crate) type ReceiptCache = Mutex<BTreeMap<(Height, Hash, String), Arc<OnceCell<Arc<Vec<Receipt>>>>>>;
+pub(crate) type ReceiptCache = Mutex<BTreeMap<(Height, Hash, String), Arc<(Lease, OnceLock<Arc<Vec<Receipt>>>)>>>;
 
 /// A node's unverified statement that a transaction's receipt is at this position.
 #[derive(Debug, Clone, Copy)]
@@ -72,15 +72,16 @@ impl Client {
             }
             cell
         };
-        let download = || async {
+        let (lease, list) = &*cell;
+        let download = async {
             let (salt, receipts) =
                 node.with_min_height(height).get_salted_receipts(&self.get_chain_id(), height).await?;
             if compute_receipts_root(salt.as_ref(), &receipts) != root {
                 return Err(node.reject_response(format!("the receipts do not match the root of height {height}")));
             }
-            Ok(Arc::new(receipts))
+            Ok(Arc::clone(list.get_or_init(|| receipts.into())))
         };
-        cell.get_or_try_init(download).await.cloned()
+        lease.get_or_compute(self.node_set.options.timeout / 2, || list.get().cloned(), Box::pin(download)).await
     }
 
     /// Like [`Self::fetch_claimed_receipts`], but sends no request for a block that `proofs` covers.

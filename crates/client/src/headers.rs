@@ -3,22 +3,26 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use futures_util::TryStreamExt;
+use futures_util::stream::FuturesOrdered;
 use parking_lot::Mutex;
 use qledger_schema::BlockView;
 use qledger_types::{CertifiedHeader, Height};
 
+use crate::chain::MAX_REQUIRED_LINK_LENGTH;
 use crate::failover::Fanout;
+use crate::lease::Lease;
 use crate::{Client, ClientError, ProofError, RawClient, RequestKind, VerifiedHeader};
 
-/// The longest hash chain that is downloaded for a header of retired keys. It exceeds a transaction's lifetime.
-const MAX_LINK_LENGTH: u64 = 2048;
+/// The headers of a hash chain that are requested at once.
+const LINK_WINDOW_SIZE: u64 = 32;
 /// How many listed nodes must serve an older header of retired keys.
 const WITNESS_COUNT: usize = 2;
 const MAX_HEADER_LOCKS: usize = 64;
 
 /// Keyed by height and node URL. Concurrent calls share one download and one signature check, and a hedged request does
 /// not wait for the node that it bypasses.
-pub(crate) type HeaderLocks = Mutex<BTreeMap<(Height, String), Arc<tokio::sync::Mutex<()>>>>;
+pub(crate) type HeaderLocks = Mutex<BTreeMap<(Height, String), Arc<Lease>>>;
 
 impl Client {
     pub(crate) async fn fetch_latest_header(&self, node: &RawClient) -> Result<VerifiedHeader, ClientError> {
@@ -45,18 +49,15 @@ impl Client {
         if let Some(header) = get_cached() {
             return Ok(header);
         }
-        let lock = {
+        let lease = {
             let mut locks = self.header_locks.lock();
             if locks.len() >= MAX_HEADER_LOCKS {
                 locks.pop_first();
             }
             Arc::clone(locks.entry((height, node.get_url().into())).or_default())
         };
-        let _guard = lock.lock().await;
-        match get_cached() {
-            Some(header) => Ok(header),
-            None => self.verify_header(node, &source.await?).await,
-        }
+        let fetch_header = Box::pin(async { self.verify_header(node, &source.await?).await });
+        lease.get_or_compute(self.node_set.options.stall_timeout, get_cached, fetch_header).await
     }
 
     /// Skips the signature checks if the header or its child is cached.
@@ -85,15 +86,23 @@ impl Client {
         let trusted_height = self.state.chain.lock().get_first_trusted_height();
         let is_cached = self.state.chain.lock().match_header(&certified.header).is_some();
         let distance = trusted_height.saturating_sub(header.height);
-        let needs_witnesses = !is_cached && distance > MAX_LINK_LENGTH;
-        if needs_witnesses {
-            self.confirm_with_witnesses(node, certified).await?;
-        } else if !is_cached {
-            self.fetch_hash_chain(node, header.height.saturating_add(1), trusted_height).await?;
+        let mut has_witnesses = false;
+        if !is_cached && distance > MAX_REQUIRED_LINK_LENGTH {
+            let count = self.count_witnesses(certified).await?;
+            has_witnesses = count >= WITNESS_COUNT.min(self.node_set.count_nodes());
+            if !has_witnesses && distance > self.state.chain.lock().get_max_link_length() {
+                let reason = ProofError::RetiredKeys(header.height);
+                return Err(
+                    node.reject_response(format!("{reason}; {count} listed node does, expected {WITNESS_COUNT}"))
+                );
+            }
+        }
+        if !is_cached && !has_witnesses {
+            Box::pin(self.fetch_hash_chain(node, header.height.saturating_add(1), trusted_height)).await?;
         }
         // Checked under the lock, because a concurrent call can retire the epoch or evict the child.
         let mut chain = self.state.chain.lock();
-        if !needs_witnesses && let Err(error) = chain.check_trust(header, certified) {
+        if !has_witnesses && let Err(error) = chain.check_trust(header, certified) {
             return Err(self.reject_proof(node, error));
         }
         chain.insert_certified(header, certified).map(|()| header).map_err(|error| self.reject_proof(node, error))
@@ -161,24 +170,35 @@ impl Client {
         first_height: Height,
         trusted_height: Height,
     ) -> Result<(), ClientError> {
-        for height in (first_height..=trusted_height).rev() {
-            if self.state.chain.lock().get_header(height).is_some() {
+        let is_missing = |height: &Height| self.state.chain.lock().get_header(*height).is_none();
+        let mut next_height = trusted_height;
+        while let Some(highest) = (first_height..=next_height).rev().find(is_missing) {
+            next_height = highest;
+            // Concurrent calls share a window, and wait only briefly for a slow node.
+            let Some(_guard) = self.hash_chain_lease.acquire_or_wait(self.node_set.options.stall_timeout).await else {
                 continue;
-            }
-            let certified = fetch_certified(node, height).await?;
-            if height == trusted_height {
-                let header = self.verify_certificate(node, &certified).await?;
-                let result = self.state.chain.lock().insert_certified(header, &certified);
-                result.map_err(|error| self.reject_proof(node, error))?;
-            } else if self.state.chain.lock().insert_matching(&certified.header).is_none() {
-                return Err(node.reject_response(format!("block {height} is no ancestor of block {trusted_height}")));
+            };
+            next_height = highest.saturating_sub(LINK_WINDOW_SIZE).max(first_height - 1);
+            let heights = (next_height + 1..=highest).rev().filter(is_missing);
+            let mut links = FuturesOrdered::from_iter(heights.map(|height| fetch_certified(node, height)));
+            while let Some(certified) = links.try_next().await? {
+                let height = certified.header.height;
+                if height == trusted_height {
+                    let header = self.verify_certificate(node, &certified).await?;
+                    let result = self.state.chain.lock().insert_certified(header, &certified);
+                    result.map_err(|error| self.reject_proof(node, error))?;
+                } else if self.state.chain.lock().insert_matching(&certified.header).is_none() {
+                    return Err(
+                        node.reject_response(format!("block {height} is no ancestor of block {trusted_height}"))
+                    );
+                }
             }
         }
         Ok(())
     }
 
-    /// Requires that [`WITNESS_COUNT`] nodes serve `certified`, and that none serves another valid certificate.
-    async fn confirm_with_witnesses(&self, node: &RawClient, certified: &CertifiedHeader) -> Result<(), ClientError> {
+    /// Counts the listed nodes that serve `certified`. Fails if one serves another valid certificate.
+    async fn count_witnesses(&self, certified: &CertifiedHeader) -> Result<usize, ClientError> {
         let height = certified.header.height;
         let ask_witness = |witness: RawClient| async move {
             let other = fetch_certified(&witness, height).await?;
@@ -188,12 +208,7 @@ impl Client {
             }
             Ok(())
         };
-        let count = self.node_set.collect_answers(RequestKind::Read, Fanout::All, ask_witness).await?.len();
-        if count < WITNESS_COUNT.min(self.node_set.count_nodes()) {
-            let reason = ProofError::RetiredKeys(height);
-            return Err(node.reject_response(format!("{reason}; {count} listed node does, expected {WITNESS_COUNT}")));
-        }
-        Ok(())
+        Ok(self.node_set.collect_answers(RequestKind::Read, Fanout::All, ask_witness).await?.len())
     }
 }
 

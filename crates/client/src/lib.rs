@@ -4,6 +4,7 @@
 //! verifies nothing; it is for benchmarks and fault tests.
 
 mod chain;
+mod claims;
 mod client;
 mod coalescing;
 mod comparison;
@@ -15,6 +16,7 @@ mod failover;
 mod fetch;
 mod group;
 mod headers;
+mod lease;
 mod lookup;
 mod options;
 mod outcome;
@@ -25,6 +27,7 @@ mod payment_view;
 mod proof;
 mod raw;
 mod reference_check;
+mod resolver;
 mod sent_payments;
 mod splitting;
 mod state;
@@ -35,6 +38,7 @@ mod submit;
 mod survey;
 mod swap;
 mod tracker;
+mod transfer;
 mod window;
 
 pub use chain::VerifiedHeader;

@@ -1,10 +1,10 @@
 //! Finds a payment's result by its reference (K17, K18).
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 
 use futures_util::future::join_all;
 use qledger_schema::{ErrorCode, PaymentStatus, ReceiptView};
-use qledger_types::{Height, PaymentId, Receipt, TransactionKind};
+use qledger_types::{Height, PaymentId, TransactionKind};
 
 use crate::failover::{Fanout, MAX_RETRY_DELAY, RETRY_DELAY, is_permanent};
 use crate::fetch::ReceiptClaim;
@@ -33,12 +33,6 @@ pub(crate) enum IndexScope<'a> {
     Each(&'a [usize]),
 }
 
-/// One node's unverified answer.
-struct IndexAnswer {
-    node: RawClient,
-    claims: Vec<(PaymentId, ReceiptClaim)>,
-}
-
 impl Client {
     /// Searches up to the verified height at least, for at most [`qledger_schema::MAX_PAYMENT_LOOKUPS`] payments.
     pub(crate) async fn search_indexes(
@@ -48,7 +42,7 @@ impl Client {
     ) -> Result<IndexSearch, ClientError> {
         self.state.load_head().await?;
         let ids = &Vec::from_iter(payments.iter().map(|payment| payment.id));
-        let (height, answers) = (self.get_verified_height(), parking_lot::Mutex::new(Vec::new()));
+        let (height, answers) = (self.get_verified_height(), parking_lot::Mutex::new(BTreeMap::new()));
         let kind = if payments.len() > MAX_READ_LOOKUPS { RequestKind::Download } else { RequestKind::Read };
         let attempt = |node: RawClient| {
             let (node, answers) = (node.with_min_height(height), &answers);
@@ -59,7 +53,7 @@ impl Client {
                     Some((payment.id, ReceiptClaim { id, height, index }))
                 });
                 // The receipts of a node without the whole history count too.
-                answers.lock().push(IndexAnswer { node: node.clone(), claims: claims.collect() });
+                answers.lock().insert(node.get_url().to_owned(), Vec::from_iter(claims));
                 statuses.iter().try_for_each(|status| node.check_min_height(status.height))?;
                 match scope {
                     IndexScope::Prompt { needs_history: false } => Ok(()),
@@ -67,16 +61,30 @@ impl Client {
                 }
             }
         };
-        let missing_indexes = if let IndexScope::Each(indexes) = scope {
+        let mut missing_indexes: Vec<_> = if let IndexScope::Each(indexes) = scope {
             let requests = indexes.iter().map(|index| self.retry_node(*index, &attempt));
             indexes.iter().zip(join_all(requests).await).filter(|(_, is_ok)| !is_ok).map(|(index, _)| *index).collect()
         } else {
             let complete_answers = self.node_set.collect_answers(kind, Fanout::All, attempt).await?;
             self.node_set.list_indexes(0).filter(|index| !complete_answers.contains(&(*index, ()))).collect()
         };
-        let mut receipts = HashMap::new();
-        for answer in answers.into_inner() {
-            self.verify_claims(answer, height, &mut receipts).await?;
+        let (mut answers, mut receipts, mut last_error) = (answers.into_inner(), HashMap::new(), None);
+        let mut errors_by_height = HashMap::new();
+        for index in self.node_set.list_indexes(0) {
+            let Some(claims) = answers.remove(self.node_set.get_node(index).get_url()) else { continue };
+            match Box::pin(self.verify_claims(index, claims, height, &mut receipts, &mut errors_by_height)).await {
+                Err(error) if error.is_fatal() => return Err(error),
+                // A claim that is neither proved nor refuted is no denial.
+                Err(error) if !missing_indexes.contains(&index) => {
+                    missing_indexes.push(index);
+                    last_error = Some(error);
+                }
+                _ => {}
+            }
+        }
+        let has_answer = missing_indexes.len() < self.node_set.count_nodes();
+        if let (Some(error), IndexScope::Prompt { .. }, false) = (last_error, scope, has_answer) {
+            return Err(error);
         }
         self.state.save_head().await.map(|()| IndexSearch { receipts, missing_indexes })
     }
@@ -111,37 +119,6 @@ impl Client {
             {
                 let message = format!("the node knows references only from height {known_from}");
                 return Err(node.build_api_error(build_detail(ErrorCode::HistoryUnavailable, message)));
-            }
-        }
-        Ok(())
-    }
-
-    /// Proves or refutes each claim up to `searched_height`. The payment window covers the later heights.
-    async fn verify_claims(
-        &self,
-        IndexAnswer { node, mut claims }: IndexAnswer,
-        searched_height: Height,
-        results: &mut PaymentResults,
-    ) -> Result<(), ClientError> {
-        claims.retain(|(id, claim)| results.get(id).is_none_or(|result| result.id != claim.id));
-        let mut claims = Vec::from_iter(claims.into_iter().map(|(_, claim)| claim));
-        claims.sort_unstable_by_key(|claim| claim.height);
-        let mut record_receipt = |claim: &ReceiptClaim, receipt: &Receipt| {
-            if let Some(id) = receipt.get_decided_payment() {
-                insert_result(results, id, ReceiptView::new(claim.height, claim.index, receipt));
-            }
-        };
-        match self.fetch_claimed_receipts(&node, &claims).await {
-            Ok(receipts) => claims.iter().zip(&receipts).for_each(|(claim, receipt)| record_receipt(claim, receipt)),
-            Err(error) if error.is_fatal() => return Err(error),
-            // The node may be honest and have failed since, so another node's copy of the block decides.
-            Err(_) => {
-                claims.retain(|claim| claim.height <= searched_height);
-                for claim in &claims {
-                    if let Some(receipt) = self.share_block_receipts(claim.height).await?.get(claim.index as usize) {
-                        record_receipt(claim, receipt);
-                    }
-                }
             }
         }
         Ok(())

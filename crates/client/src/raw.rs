@@ -2,6 +2,7 @@
 
 use std::fmt::Display;
 use std::net::IpAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use qledger_schema::{
@@ -16,12 +17,13 @@ use qledger_types::{
 use reqwest::header::CONTENT_TYPE;
 use reqwest::{Method, RequestBuilder, Response, Url};
 use serde::de::DeserializeOwned;
+use tokio::time::Instant;
 
 use crate::ClientError;
 use crate::error::{describe_error, sanitize_text};
+use crate::resolver::DetachedResolver;
+use crate::transfer::Transfers;
 
-/// Above the transactions of the largest block (92 MB).
-const MAX_RESPONSE_BYTES: usize = 128 << 20;
 /// Below the server's idle timeout, so that a request is not sent on a connection that is being closed.
 const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(20);
 const HTTP2_STREAM_WINDOW_BYTES: u32 = 4 << 20;
@@ -38,7 +40,8 @@ pub struct ConnectionOptions {
     /// PEM certificates to trust instead of the system's.
     pub root_certificates_pem: Option<Vec<u8>>,
     pub connect_timeout: Duration,
-    /// For one request, in addition to the time for which it asks the node to wait.
+    /// For one request, in addition to the time for which it asks the node to wait. A response that keeps arriving
+    /// extends it by one second for each 64 KiB.
     pub request_timeout: Duration,
 }
 
@@ -64,7 +67,8 @@ pub struct RawClient {
     http: reqwest::Client,
     url: String,
     token: Option<String>,
-    request_timeout: Duration,
+    pub(crate) request_timeout: Duration,
+    pub(crate) transfers: Arc<Transfers>,
     min_height: Height,
     /// Whether `min_height` is sent even if it is 0, which exempts a read from the barrier.
     is_local: bool,
@@ -73,6 +77,11 @@ pub struct RawClient {
 impl RawClient {
     /// `url` is a base URL, such as `http://127.0.0.1:8600`.
     pub fn new(url: &str, options: &ConnectionOptions) -> Result<Self, ClientError> {
+        // Checked first, because the other errors quote the URL.
+        if url.contains(['@', '?', '#']) {
+            let message = "a node URL has a user name, password, query or fragment; give the member token instead";
+            return Err(ClientError::Config(message.into()));
+        }
         let Some(parsed_url) = Url::parse(url).ok().filter(|url| matches!(url.scheme(), "http" | "https")) else {
             return Err(ClientError::Config(format!("node URL {url:?} is not http://HOST:PORT or https://HOST:PORT")));
         };
@@ -83,6 +92,7 @@ impl RawClient {
         let build_error = |error| ClientError::Config(format!("cannot set up HTTP: {}", describe_error(&error)));
         let mut builder = reqwest::Client::builder()
             .connect_timeout(options.connect_timeout)
+            .dns_resolver(DetachedResolver::default())
             .pool_idle_timeout(POOL_IDLE_TIMEOUT)
             .http2_initial_stream_window_size(HTTP2_STREAM_WINDOW_BYTES)
             .http2_initial_connection_window_size(HTTP2_CONNECTION_WINDOW_BYTES)
@@ -98,9 +108,10 @@ impl RawClient {
         }
         Ok(Self {
             http: builder.build().map_err(build_error)?,
-            url: url.trim_end_matches('/').into(),
+            url: parsed_url.as_str().trim_end_matches('/').into(),
             token: options.token.clone(),
             request_timeout: options.request_timeout,
+            transfers: Arc::default(),
             min_height: 0,
             is_local: false,
         })
@@ -120,7 +131,8 @@ impl RawClient {
     }
 
     pub async fn get_status(&self) -> Result<Status, ClientError> {
-        self.get_json("/v1/status").await
+        // A probe must not queue behind the reads whose node it assesses.
+        self.decode_json(&self.read_response(self.build_request(Method::GET, "/v1/status"), Duration::ZERO).await?)
     }
 
     pub async fn get_halt(&self) -> Result<HaltReport, ClientError> {
@@ -128,8 +140,7 @@ impl RawClient {
     }
 
     pub async fn submit_declaration(&self, declaration: &Signed<Declaration>) -> Result<Declaration, ClientError> {
-        self.read_json(self.build_request(Method::POST, "/v1/swaps").json(declaration).timeout(self.request_timeout))
-            .await
+        self.read_json(self.build_request(Method::POST, "/v1/swaps").json(declaration), Duration::ZERO).await
     }
 
     pub async fn get_genesis(&self) -> Result<GenesisView, ClientError> {
@@ -203,8 +214,7 @@ impl RawClient {
         wait: Duration,
     ) -> Result<TransactionStatus, ClientError> {
         let path = format!("/v1/transactions/{id}?proof={with_proof}&wait_ms={}", wait.as_millis());
-        let request = self.build_request(Method::GET, &path).timeout(self.request_timeout + wait);
-        let status: TransactionStatus = self.read_json(request).await?;
+        let status: TransactionStatus = self.read_json(self.build_request(Method::GET, &path), wait).await?;
         if status.id != *id {
             return Err(self.reject_response(format!("the answer is for id {}, expected {id}", status.id)));
         }
@@ -219,7 +229,7 @@ impl RawClient {
             .build_request(Method::POST, "/v1/payments/lookup")
             .header(reqwest::header::ACCEPT, "application/json")
             .json(&keys);
-        let PaymentList { payments } = self.read_json(request.timeout(self.request_timeout)).await?;
+        let PaymentList { payments } = self.read_json(request, Duration::ZERO).await?;
         let answered_ids = payments.iter().map(|&PaymentStatus { from, reference, .. }| PaymentId { from, reference });
         if !answered_ids.eq(ids.iter().copied()) {
             return Err(self.reject_response("the senders and references of the answer differ from the request's"));
@@ -235,7 +245,7 @@ impl RawClient {
         wait: Duration,
     ) -> Result<TransactionStatus, ClientError> {
         let path = format!("/v1/transactions?proof={with_proof}&wait_ms={}", wait.as_millis());
-        self.read_json(self.build_request(Method::POST, &path).json(request).timeout(self.request_timeout + wait)).await
+        self.read_json(self.build_request(Method::POST, &path).json(request), wait).await
     }
 
     /// Submits up to [`qledger_schema::MAX_SUBMISSION_TRANSACTIONS`] in binary. The node answers as soon as none is
@@ -261,9 +271,8 @@ impl RawClient {
         let request = self
             .build_request(Method::POST, &format!("/v1/transactions/batch?{query}"))
             .header(CONTENT_TYPE, BINARY_CONTENT_TYPE)
-            .body(encode_records(chain_id, 0, transactions))
-            .timeout(self.request_timeout + wait);
-        let bytes = self.read_body(self.send_request(request).await?).await?;
+            .body(encode_records(chain_id, 0, transactions));
+        let bytes = self.read_response(request, wait).await?;
         let list_length = size_of::<BinaryHeader>() + transactions.len() * size_of::<SubmissionResult>();
         let (list, proofs) = bytes.split_at(list_length.min(bytes.len()));
         let (height, results) =
@@ -281,8 +290,7 @@ impl RawClient {
 
     /// The body of any successful `GET`. `path` starts with a slash and may have a query.
     pub async fn get_bytes(&self, path: &str) -> Result<Vec<u8>, ClientError> {
-        let request = self.build_request(Method::GET, path).timeout(self.request_timeout);
-        self.read_body(self.send_request(request).await?).await
+        self.read_within_limit(self.build_request(Method::GET, path), Duration::ZERO).await
     }
 
     async fn get_block_records<T: BinaryRecord>(
@@ -298,12 +306,15 @@ impl RawClient {
     }
 
     pub(crate) async fn get_json<T: DeserializeOwned>(&self, path: &str) -> Result<T, ClientError> {
-        self.read_json(self.build_request(Method::GET, path).timeout(self.request_timeout)).await
+        self.decode_json(&self.get_bytes(path).await?)
     }
 
-    async fn read_json<T: DeserializeOwned>(&self, request: RequestBuilder) -> Result<T, ClientError> {
-        let bytes = self.read_body(self.send_request(request).await?).await?;
-        serde_json::from_slice(&bytes).map_err(|error| self.reject_response(error))
+    async fn read_json<T: DeserializeOwned>(&self, request: RequestBuilder, wait: Duration) -> Result<T, ClientError> {
+        self.decode_json(&self.read_within_limit(request, wait).await?)
+    }
+
+    fn decode_json<T: DeserializeOwned>(&self, bytes: &[u8]) -> Result<T, ClientError> {
+        serde_json::from_slice(bytes).map_err(|error| self.reject_response(error))
     }
 
     pub(crate) fn build_request(&self, method: Method, path: &str) -> RequestBuilder {
@@ -323,28 +334,21 @@ impl RawClient {
         if status.is_success() {
             return Ok(response);
         }
-        Err(match serde_json::from_slice::<ErrorResponse>(&self.read_body(response).await?) {
-            Ok(response) => self.build_api_error(response.error),
-            // A proxy's refusal has no JSON body.
-            Err(_) if status == reqwest::StatusCode::PAYLOAD_TOO_LARGE => {
-                self.build_api_error(crate::submit::build_detail(
-                    qledger_schema::ErrorCode::BodyTooLarge,
-                    "HTTP status 413: the request body exceeds the limit of a proxy",
-                ))
-            }
-            Err(_) => self.reject_response(format!("HTTP status {status} without a JSON error")),
-        })
-    }
-
-    async fn read_body(&self, mut response: Response) -> Result<Vec<u8>, ClientError> {
-        let mut body = Vec::new();
-        while let Some(chunk) = response.chunk().await.map_err(|error| self.convert_error(error))? {
-            if body.len() + chunk.len() > MAX_RESPONSE_BYTES {
-                return Err(self.reject_response(format!("the body exceeds {MAX_RESPONSE_BYTES} bytes")));
-            }
-            body.extend_from_slice(&chunk);
-        }
-        Ok(body)
+        Err(
+            match serde_json::from_slice::<ErrorResponse>(
+                &self.read_body(response, Instant::now() + self.request_timeout).await?,
+            ) {
+                Ok(response) => self.build_api_error(response.error),
+                // A proxy's refusal has no JSON body.
+                Err(_) if status == reqwest::StatusCode::PAYLOAD_TOO_LARGE => {
+                    self.build_api_error(crate::submit::build_detail(
+                        qledger_schema::ErrorCode::BodyTooLarge,
+                        "HTTP status 413: the request body exceeds the limit of a proxy",
+                    ))
+                }
+                Err(_) => self.reject_response(format!("HTTP status {status} without a JSON error")),
+            },
+        )
     }
 
     pub(crate) fn check_min_height(&self, height: Height) -> Result<(), ClientError> {
@@ -358,6 +362,10 @@ impl RawClient {
         let (url, is_connect) = (self.url.clone(), error.is_connect());
         let reason = describe_error(&error.without_url());
         if is_connect { ClientError::Connect { url, reason } } else { ClientError::Transport { url, reason } }
+    }
+
+    pub(crate) fn build_transport_error(&self, reason: String) -> ClientError {
+        ClientError::Transport { url: self.url.clone(), reason }
     }
 
     pub(crate) fn reject_response(&self, reason: impl Display) -> ClientError {

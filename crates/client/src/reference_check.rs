@@ -9,7 +9,7 @@ use qledger_schema::{MAX_PAYMENT_LOOKUPS, ReceiptView};
 use qledger_types::{AccountId, Action, Height, MAX_LIFETIME, PaymentId};
 
 use crate::payment_lookup::{IndexScope, IndexSearch, PaymentResults, get_search_start, insert_result, is_settlement};
-use crate::{Client, ClientError, Payment, SentPayments, TransactionOutcome};
+use crate::{Client, ClientError, Payment, SentPayments, TransactionOutcome, check_creation_time};
 
 const MAX_CONCURRENT_STATEMENTS: usize = 16;
 
@@ -122,8 +122,17 @@ impl Client {
         CheckOptions { always_looks_up, min_unused_through, find_alias }: CheckOptions<'_>,
         purpose: Purpose,
     ) -> Result<ReferenceSearch, ClientError> {
-        self.resolve_bounds(payments).await?;
         let mut checked = ReferenceSearch::default();
+        for payment in &*payments {
+            if let Some(Err(error)) = payment.created_at_ms.map(check_creation_time) {
+                checked.record_error([payment], &error);
+            }
+        }
+        let valid = Vec::from_iter(payments.iter_mut().filter(|payment| !checked.errors.contains_key(&payment.id)));
+        if valid.is_empty() && !checked.errors.is_empty() {
+            return Ok(checked);
+        }
+        self.resolve_bounds(valid).await?;
         let masked_freezes =
             Vec::from_iter(payments.iter().filter(|payment| matches!(payment.action, Action::MaskedFreeze { .. })));
         if !masked_freezes.is_empty()

@@ -73,12 +73,15 @@ impl Client {
             }
             Arc::clone(cache.entry(sender).or_default())
         };
-        let mut sent = cell.lock().await;
-        match Box::pin(self.extend_sent_payments(&mut sent, sender, after_height, last_height)).await {
+        // The holder's future may no longer be polled, so a call that has waited long reads its own copy.
+        let (mut shared, mut own) =
+            (tokio::time::timeout(self.node_set.options.timeout / 2, cell.lock()).await, SentPayments::default());
+        let sent = shared.as_deref_mut().unwrap_or(&mut own);
+        match Box::pin(self.extend_sent_payments(sent, sender, after_height, last_height)).await {
             Ok(()) | Err(ClientError::NoAccount { .. }) => {}
             Err(error) => return Err(error),
         }
-        let result = inspect(&sent);
+        let result = inspect(sent);
         if sent.receipts.len() > MAX_CACHED_RECEIPTS {
             *sent = SentPayments::default();
         }

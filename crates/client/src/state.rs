@@ -5,14 +5,17 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use qledger_types::{CertifiedHeader, Genesis, Height};
+use qledger_types::{CertifiedHeader, Genesis, Height, TrustedHeader};
 
 use crate::chain::VerifiedChain;
-use crate::store::{HeadSummary, STATE_VERSION, Store};
-use crate::{ClientError, ProofError, StateLocation, VerifiedHeader};
+use crate::lease::Lease;
+use crate::store::{HeadSummary, LOCK_FILE_NAME, STATE_VERSION, Store, TrustedRecord};
+use crate::{ClientError, ClientOptions, ProofError, StateLocation, VerifiedHeader};
 
 /// How soon a running client notices a conflict that another process has saved.
 const CONFLICT_SCAN_INTERVAL: Duration = Duration::from_secs(1);
+const MIN_STORE_TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_WRITE_RETRY_DELAY: Duration = Duration::from_millis(10);
 
 /// What this user has verified about one chain. It contacts no node.
 pub struct ChainState {
@@ -20,8 +23,10 @@ pub struct ChainState {
     store: Option<Store>,
     /// The head file as this process last loaded or wrote it.
     stored: Mutex<Option<HeadSummary>>,
-    /// Lets concurrent calls share one write.
-    writer: tokio::sync::Mutex<()>,
+    /// Lets concurrent calls share one write. A blocking task holds it, so it needs no expiry.
+    writer: Lease,
+    /// For one load or save of the head.
+    timeout: Duration,
     conflict: OnceLock<ClientError>,
     next_conflict_scan: Mutex<Instant>,
 }
@@ -34,13 +39,18 @@ impl ChainState {
             chain,
             store,
             stored: None.into(),
-            writer: ().into(),
+            writer: Lease::default(),
+            timeout: ClientOptions::default().timeout,
             conflict: OnceLock::new(),
             next_conflict_scan: Instant::now().into(),
         };
         state.check_conflict()?;
         state.merge_with_store(false)?;
         Ok(state)
+    }
+
+    pub(crate) fn with_timeout(self, timeout: Duration) -> Self {
+        Self { timeout, ..self }
     }
 
     pub fn get_directory(&self) -> Option<&Path> {
@@ -105,8 +115,27 @@ impl ChainState {
     /// Like [`Self::save_head`], but any stored head from the verified `height` on suffices.
     pub(crate) async fn save_through(self: &Arc<Self>, height: Height) -> Result<(), ClientError> {
         self.check_conflict()?;
-        let is_durable = || Ok(self.store.is_none() || self.stored.lock().map_or(0, |stored| stored.height) >= height);
+        let is_durable = || Ok(self.store.is_none() || self.get_stored_height() >= height);
         self.merge_unless(is_durable, true).await
+    }
+
+    /// Whether a client has verified that the history of the stored head contains `trusted`.
+    pub(crate) fn has_trusted_header(&self, trusted: TrustedHeader) -> bool {
+        let record = self.store.as_ref().and_then(|store| store.read_trusted_record(trusted));
+        record == Some(self.build_trusted_record(trusted)) && self.get_stored_height() >= trusted.height
+    }
+
+    pub(crate) fn save_trusted_header(&self, trusted: TrustedHeader) -> Result<(), ClientError> {
+        let store = self.store.as_ref().filter(|_| !self.has_trusted_header(trusted));
+        store.map_or(Ok(()), |store| store.write_trusted_record(trusted, &self.build_trusted_record(trusted)))
+    }
+
+    fn build_trusted_record(&self, trusted: TrustedHeader) -> TrustedRecord {
+        TrustedRecord { version: STATE_VERSION, transition: self.chain.lock().find_transition_value(trusted.height) }
+    }
+
+    fn get_stored_height(&self) -> Height {
+        self.stored.lock().map_or(0, |stored| stored.height)
     }
 
     fn check_conflict(&self) -> Result<(), ClientError> {
@@ -129,31 +158,42 @@ impl ChainState {
         if is_done()? {
             return Ok(());
         }
-        let _writer = self.writer.lock().await;
-        if is_done()? {
-            return Ok(());
-        }
-        let state = Arc::clone(self);
-        tokio::task::spawn_blocking(move || state.merge_with_store(writes_head)).await.map_err(|error| {
-            ClientError::State {
-                path: self.get_directory().map(PathBuf::from).unwrap_or_default(),
-                reason: error.to_string(),
+        let build_error =
+            |reason| ClientError::State { path: self.get_directory().map(PathBuf::from).unwrap_or_default(), reason };
+        let merge = async {
+            while !is_done()? {
+                let Some(guard) = self.writer.acquire_or_wait(Duration::MAX).await else { continue };
+                let state = Arc::clone(self);
+                let task = tokio::task::spawn_blocking(move || (state.merge_with_store(writes_head), drop(guard)).0);
+                if task.await.map_err(|error| build_error(error.to_string()))?? {
+                    break;
+                }
+                tokio::time::sleep(MAX_WRITE_RETRY_DELAY.mul_f64(rand::random())).await;
             }
-        })?
+            Ok(())
+        };
+        // A short timeout that suits the nodes must not fail a call whose sync is merely slow.
+        let timeout = self.timeout.max(MIN_STORE_TIMEOUT);
+        let reason = || {
+            format!("no access within {timeout:?}: another process holds `{LOCK_FILE_NAME}`, or the disk is stalled")
+        };
+        tokio::time::timeout(timeout, merge).await.unwrap_or_else(|_| Err(build_error(reason())))
     }
 
-    fn merge_with_store(&self, writes_head: bool) -> Result<(), ClientError> {
-        let Some(store) = &self.store else { return Ok(()) };
-        let _lock = store.acquire_lock()?;
-        let (summary, previous) = (store.read_summary()?, *self.stored.lock());
-        if let Some(summary) = summary.filter(|summary| Some(*summary) != previous) {
-            self.import_files(store, previous.map_or(0, |previous| previous.transition_count), summary)?;
+    /// Returns false if another process has prevented the write.
+    fn merge_with_store(&self, writes_head: bool) -> Result<bool, ClientError> {
+        let Some(store) = &self.store else { return Ok(true) };
+        let lock = if writes_head { store.try_shared_lock()? } else { None };
+        let (mut summary, previous) = (store.read_summary()?, *self.stored.lock());
+        if summary.is_some() && summary != previous {
+            summary = Some(self.import_files(store, previous.map_or(0, |previous| previous.transition_count))?);
         }
         *self.stored.lock() = summary;
-        if writes_head { self.export_files(store, summary) } else { Ok(()) }
+        if lock.is_some() { self.export_files(store, summary) } else { Ok(!writes_head) }
     }
 
-    fn import_files(&self, store: &Store, loaded_count: u64, summary: HeadSummary) -> Result<(), ClientError> {
+    fn import_files(&self, store: &Store, loaded_count: u64) -> Result<HeadSummary, ClientError> {
+        let (summary, head) = store.read_head()?;
         let build_error = |reason: &dyn std::fmt::Display| ClientError::State {
             path: store.directory.clone(),
             reason: format!("it is damaged: {reason}"),
@@ -163,7 +203,6 @@ impl ChainState {
             let transition = store.read_transition(epoch)?;
             self.chain.lock().append_verified_transition(&transition).map_err(convert_error)?;
         }
-        let head = store.read_head()?;
         let verifier = self.chain.lock().build_verifier(head.header.membership_epoch).map_err(convert_error)?;
         let header = verifier.verify_header(&head).map_err(convert_error)?;
         if (header.height, header.block_hash) != (summary.height, summary.block_hash) {
@@ -174,23 +213,23 @@ impl ChainState {
             chain.insert_certified(header, &head).map_err(convert_error)?;
         }
         chain.committed_height = chain.committed_height.max(header.height);
-        Ok(())
+        Ok(summary)
     }
 
-    fn export_files(&self, store: &Store, stored: Option<HeadSummary>) -> Result<(), ClientError> {
+    fn export_files(&self, store: &Store, stored: Option<HeadSummary>) -> Result<bool, ClientError> {
         let (stored_height, stored_count) = stored.map_or((0, 0), |stored| (stored.height, stored.transition_count));
         let (head, transitions, transition_count) = {
             let chain = self.chain.lock();
             let epoch = chain.get_latest_epoch();
             (chain.get_certified_head(), chain.list_transitions(stored_count, epoch), epoch)
         };
-        let Some(head) = head.filter(|head| head.header.height > stored_height) else { return Ok(()) };
-        // The head file is the commit record, so the transitions that it counts are written first.
-        transitions.iter().try_for_each(|transition| store.write_transition(transition))?;
+        let Some(head) = head.filter(|head| head.header.height > stored_height) else { return Ok(true) };
         let (height, block_hash) = (head.header.height, head.certificate.value.block_hash);
         let summary = HeadSummary { version: STATE_VERSION, height, block_hash, transition_count };
-        store.write_head(&summary, &head)?;
-        *self.stored.lock() = Some(summary);
-        Ok(())
+        let is_written = store.replace_head(stored, &summary, &head, &transitions)?;
+        if is_written {
+            *self.stored.lock() = Some(summary);
+        }
+        Ok(is_written)
     }
 }

@@ -3,8 +3,9 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use qledger_schema::{ErrorResponse, ReceiptView, StreamCursor, StreamProgress, is_streamed};
-use qledger_types::AccountId;
+use qledger_types::{AccountId, Height};
 use reqwest::{Method, Response};
 
 use crate::{Client, ClientError, RawClient};
@@ -52,10 +53,6 @@ impl RawClient {
     async fn limit_idle_time<T>(&self, future: impl Future<Output = T>) -> Result<T, ClientError> {
         let result = tokio::time::timeout(IDLE_TIMEOUT, future).await;
         result.map_err(|_| self.build_transport_error(format!("the stream was idle for {IDLE_TIMEOUT:?}")))
-    }
-
-    fn build_transport_error(&self, reason: String) -> ClientError {
-        ClientError::Transport { url: self.get_url().into(), reason }
     }
 }
 
@@ -106,7 +103,7 @@ pub struct VerifiedStream {
     /// Sorted.
     accounts: Vec<AccountId>,
     cursor: StreamCursor,
-    /// The remaining events of the block at `cursor`.
+    /// The remaining events of the downloaded blocks.
     events: VecDeque<StreamEvent>,
 }
 
@@ -133,13 +130,23 @@ impl VerifiedStream {
                 self.cursor = event.get_next_cursor();
                 return Ok(event);
             }
-            let StreamCursor { height, index: first_index } = self.cursor.max(StreamCursor::FIRST);
-            for (index, receipt) in (0..).zip(self.client.share_block_receipts(height).await?.iter()) {
-                if index >= first_index && is_streamed(&self.accounts, receipt) {
-                    self.events.push_back(StreamEvent::Receipt(ReceiptView::new(height, index, receipt)));
+            let height = self.cursor.max(StreamCursor::FIRST).height;
+            let heights =
+                (height..=Height::MAX).take(Box::pin(self.client.prepare_blocks(height..=Height::MAX)).await?);
+            let downloads = Vec::from_iter(heights.map(|height| self.client.share_block_receipts(height)));
+            for (height, receipts) in (height..).zip(join_all(downloads).await) {
+                // The earlier blocks are delivered first. The failed one is then requested again.
+                let receipts = match receipts {
+                    Err(_) if !self.events.is_empty() => break,
+                    result => result?,
+                };
+                for (index, receipt) in (0..).zip(receipts.iter()) {
+                    if (StreamCursor { height, index }) >= self.cursor && is_streamed(&self.accounts, receipt) {
+                        self.events.push_back(StreamEvent::Receipt(ReceiptView::new(height, index, receipt)));
+                    }
                 }
+                self.events.push_back(StreamEvent::Block(StreamProgress { height }));
             }
-            self.events.push_back(StreamEvent::Block(StreamProgress { height }));
         }
     }
 }

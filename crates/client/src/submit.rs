@@ -24,7 +24,7 @@ const REQUEST_WAIT: Duration = Duration::from_secs(10);
 const EXPIRY_MESSAGE: &str =
     "this signing has expired, but another may settle; send the payment again with the same reference, or cancel it";
 pub(crate) const MAX_CONCURRENT_CHUNKS: usize = 16;
-/// Calls that look up unprotected bodies. Each has its own connections, which count against the process's limit.
+/// Calls that look up unprotected bodies. More would queue for connections until their nodes count as late.
 static LOOKUP_PERMITS: tokio::sync::Semaphore = tokio::sync::Semaphore::const_new(32);
 
 /// How a report of `expired` is decided.
@@ -169,7 +169,8 @@ impl Client {
         let (selected, payments): (Vec<_>, Vec<_>) =
             trackers.iter().filter_map(|tracker| Some((tracker, select_payment(&tracker.transaction.body)?))).unzip();
         for (selected, payments) in selected.chunks(MAX_PAYMENT_LOOKUPS).zip(payments.chunks(MAX_PAYMENT_LOOKUPS)) {
-            let _permit = LOOKUP_PERMITS.acquire().await;
+            // The holders' futures may no longer be polled.
+            let _permit = tokio::time::timeout(self.node_set.options.timeout / 2, LOOKUP_PERMITS.acquire()).await;
             for (tracker, outcome) in selected.iter().zip(Box::pin(self.find_outcomes(payments)).await?) {
                 // Bodies of version 1 that repeat a reference are separate payments.
                 let is_result = |receipt: &ReceiptView| receipt.unique || tracker.transaction.body.is_unique();

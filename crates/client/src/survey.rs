@@ -4,12 +4,13 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use qledger_schema::ErrorCode;
 use qledger_types::{Height, Membership, TrustedHeader};
 use tokio::time::{Instant, timeout};
 
 use crate::failover::Fanout;
 use crate::headers::fetch_certified;
-use crate::{Client, ClientError, RawClient, RequestKind};
+use crate::{Client, ClientError, ClientOptions, RawClient, RequestKind};
 
 /// Bounds how long one node can hide a membership change or a conflict from a long-running client.
 const SURVEY_INTERVAL: Duration = Duration::from_secs(10);
@@ -91,17 +92,8 @@ impl Client {
 
     async fn survey_if_due(&self, is_local: bool) -> Result<bool, ClientError> {
         self.state.load_head().await?;
-        let mut has_surveyed = false;
-        // Every call waits for the first survey. A later survey delays only the call that runs it.
-        let first_survey = async {
-            if let Some(trusted) = self.node_set.options.trusted_header {
-                Box::pin(self.fetch_trusted_header(trusted)).await?;
-            }
-            Box::pin(self.survey_nodes(is_local)).await?;
-            has_surveyed = true;
-            Ok::<_, ClientError>(SurveyRecord::new().into())
-        };
-        let last_survey = self.last_survey.get_or_try_init(|| first_survey).await?;
+        let has_surveyed = self.last_survey.get().is_none() && Box::pin(self.wait_for_first_survey(is_local)).await?;
+        let last_survey = self.last_survey.get().expect("the first survey has succeeded");
         {
             let mut last_survey = last_survey.lock();
             let age = last_survey.start.elapsed();
@@ -115,6 +107,25 @@ impl Client {
             *last_survey = SurveyRecord::new();
         }
         Box::pin(self.survey_nodes(is_local)).await.map(|()| true)
+    }
+
+    /// Every call waits for the first survey, but a later one delays only the call that runs it. Returns whether this
+    /// call ran it.
+    async fn wait_for_first_survey(&self, is_local: bool) -> Result<bool, ClientError> {
+        let ClientOptions { timeout, stall_timeout, trusted_header, .. } = self.node_set.options;
+        let run_survey = async {
+            if let Some(trusted) = trusted_header {
+                Box::pin(self.fetch_trusted_header(trusted)).await?;
+            }
+            Box::pin(self.survey_nodes(is_local)).await?;
+            self.last_survey.get_or_init(|| SurveyRecord::new().into());
+            Ok(true)
+        };
+        let get_cached = || self.last_survey.get().map(|_| false);
+        let survey = self.first_survey_lease.get_or_compute(timeout / 4, get_cached, run_survey);
+        // The margin lets a survey that started at once report its own error, or compare ancestors.
+        let result = tokio::time::timeout(timeout + stall_timeout * 2, survey).await;
+        result.unwrap_or_else(|_| Err(ClientError::Timeout { timeout, last_error: "no header is verified yet".into() }))
     }
 
     /// After a failure, a call runs the survey when it is due. A conflict fails every later call at once.
@@ -175,14 +186,24 @@ impl Client {
             if trusted.height == 0 {
                 return check_hash(&node, self.get_chain_id());
             }
-            let certified = fetch_certified(&node, trusted.height).await?;
+            let certified = match fetch_certified(&node, trusted.height).await {
+                Err(ClientError::Api { url, mut detail }) if detail.code == ErrorCode::HistoryUnavailable => {
+                    detail.message += "; the trusted header names that block, so give a more recent one";
+                    return if self.state.has_trusted_header(trusted) {
+                        Ok(())
+                    } else {
+                        Err(ClientError::Api { url, detail })
+                    };
+                }
+                result => result?,
+            };
             check_hash(&node, certified.header.compute_hash())?;
             self.verify_certified(&node, &certified).await?;
             // The hash of an epoch's last block commits neither to its voters nor to its result. Its child does.
             if self.state.chain.lock().list_epoch_ends().any(|(height, _)| height == trusted.height) {
                 self.fetch_header(&node, trusted.height + 1).await?;
             }
-            Ok(())
+            self.state.save_trusted_header(trusted)
         };
         self.node_set.run_hedged(RequestKind::Read, attempt).await?;
         let mut chain = self.state.chain.lock();

@@ -122,12 +122,12 @@ impl Client {
     /// Replaces each `created_at_ms` by the `unused_through` that it implies, unless a lower one is set.
     pub async fn resolve_creation_times(&self, payments: &mut [Payment]) -> Result<(), ClientError> {
         self.state.load_head().await?;
-        self.resolve_bounds(payments).await?;
+        self.resolve_bounds(payments.iter_mut().collect()).await?;
         self.state.save_head().await
     }
 
     /// Like [`Self::resolve_creation_times`], for a caller that loads and saves the stored head itself.
-    pub(crate) async fn resolve_bounds(&self, payments: &mut [Payment]) -> Result<(), ClientError> {
+    pub(crate) async fn resolve_bounds(&self, payments: Vec<&mut Payment>) -> Result<(), ClientError> {
         let times = BTreeSet::from_iter(payments.iter().filter_map(|payment| payment.created_at_ms));
         times.last().copied().map_or(Ok(()), check_creation_time)?;
         let (window, mut heights) = (self.fetch_window().await?, HashMap::new());
@@ -162,10 +162,7 @@ impl Client {
             return Ok(height);
         }
         // Concurrent calls wait for one search, whose result usually serves them all.
-        let search_guard = self.height_search_lock.try_write();
-        if search_guard.is_err() {
-            drop(self.height_search_lock.read().await);
-        }
+        let _guard = self.height_search_lock.acquire_or_wait(self.node_set.options.timeout / 4).await;
         let (cached_height, is_sufficient) = self.find_cached_bound(window, time_ms);
         if is_sufficient {
             return Ok(cached_height);

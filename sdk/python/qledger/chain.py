@@ -1,6 +1,7 @@
 """Memberships and headers, verified from genesis without I/O (K5 and K7 of spec/client.md)."""
 
 import threading
+from collections import deque
 from dataclasses import dataclass, field
 from itertools import zip_longest
 from typing import Self
@@ -9,7 +10,10 @@ from .errors import ConflictError, VerificationError
 from .quorum import verify_certificate
 from .schema import Certificate, CertifiedHeader, Genesis, Header, Membership, Transition
 
+# Besides the head and the hash chain (K5).
 MAX_CACHED_HEADERS = 4096
+# A header of retired keys needs a hash chain up to this length. Beyond it, witnesses suffice.
+MAX_REQUIRED_LINK_LENGTH = 2048
 MAX_CACHED_CERTIFICATES = 64
 
 
@@ -74,6 +78,8 @@ class VerifiedChain:
         # The payment window covers no lower height, even if the longest lifetime has grown since (V11).
         self.min_unused_through = 0
         self._headers: dict[int, VerifiedHeader] = {}
+        # The heights of the headers that may be evicted, in the order of insertion.
+        self._eviction_queue: deque[int] = deque()
         # The verified certificates of the highest headers, as evidence in a conflict.
         self._certificates: dict[int, CertifiedHeader] = {}
         self._lock = threading.RLock()
@@ -120,6 +126,10 @@ class VerifiedChain:
     def get_first_trusted_height(self) -> int:
         """Return the lowest height whose certificate suffices. A lower header needs a hash chain to a higher one."""
         return min(self.head.height, self._get_first_height(self._first_trusted_epoch))
+
+    def get_max_link_length(self) -> int:
+        """Return the length of the longest hash chain. It covers the bound of every recent order."""
+        return max(MAX_REQUIRED_LINK_LENGTH, self.get_max_lifetime() or 0)
 
     def _get_first_height(self, epoch: int) -> int:
         return self._transitions[epoch - 1].certified.header.height + 1 if epoch else 1
@@ -182,15 +192,18 @@ class VerifiedChain:
                 self.min_unused_through = max(self.min_unused_through, height - max_lifetime)
             if max_lifetime is None or (membership.rules and membership.rules.version > self.get_rule_version()):
                 self.last_unprotected_height = height
-            self._transitions.append(transition)
-            for former_epoch in reversed(range(self._first_trusted_epoch, epoch + 1)):
+            first_trusted_epoch = self._first_trusted_epoch
+            for former_epoch in reversed(range(first_trusted_epoch, epoch + 1)):
                 if is_retired(self._get_membership(former_epoch), membership):
-                    self._first_trusted_epoch = former_epoch + 1
+                    first_trusted_epoch = former_epoch + 1
                     self._retain_heights(range(height, height + 1))
                     break
+            # One statement, so that no interrupt records the transition without the retirement.
+            self._transitions, self._first_trusted_epoch = [*self._transitions, transition], first_trusted_epoch
 
     def _retain_heights(self, heights: range) -> None:
         self._headers = {height: header for height, header in self._headers.items() if height in heights}
+        self._eviction_queue = deque(height for height in self._eviction_queue if height in heights)
         self._certificates = {height: item for height, item in self._certificates.items() if height in heights}
 
     def insert_matching(self, certified: CertifiedHeader) -> VerifiedHeader | None:
@@ -216,7 +229,7 @@ class VerifiedChain:
                 raise VerificationError(f"the keys that certify block {height} have been replaced")
             if self.head.height + 1 == self._get_first_height(self._first_trusted_epoch) < height:
                 # A head that only former keys certify needs a hash chain too, once a later header is known.
-                self._headers = {}
+                self._headers, self._eviction_queue = {}, deque()
             self._certificates.setdefault(height, certified)
             if len(self._certificates) > MAX_CACHED_CERTIFICATES:
                 del self._certificates[min(self._certificates)]
@@ -226,9 +239,19 @@ class VerifiedChain:
             return header
 
     def _insert_header(self, header: VerifiedHeader) -> None:
-        if len(self._headers) >= MAX_CACHED_HEADERS and header.height not in self._headers:
-            del self._headers[min(self._headers)]
-        self._headers[header.height] = header
+        is_new, self._headers[header.height] = header.height not in self._headers, header
+        if not is_new:
+            return
+        # A link of the hash chain stays until the next retirement, because it costs every link above it.
+        link_depth = self.get_first_trusted_height() - header.height
+        if self._first_trusted_epoch and 0 <= link_depth <= self.get_max_link_length():
+            return
+        self._eviction_queue.append(header.height)
+        while len(self._eviction_queue) > MAX_CACHED_HEADERS:
+            if (height := self._eviction_queue.popleft()) == self.head.height:
+                self._eviction_queue.append(height)
+            else:
+                self._headers.pop(height, None)
 
     def _build_conflict(self, height: int, certified: CertifiedHeader) -> ConflictError:
         """Pair `certified` with the lowest cached certificate that vouches for the cached header at `height`."""

@@ -1,6 +1,7 @@
 """The client: the public operations over a set of nodes."""
 
 import os
+import threading
 from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
 from dataclasses import replace
 from functools import partial
@@ -34,6 +35,8 @@ DEFAULT_LIFETIME = 600
 CHUNK_SIZE = 4096
 # The `unused_through` of a random reference. It is lowered to the verified height.
 MAX_HEIGHT = (1 << 63) - 1
+# Longer waits overflow the interpreter's timers.
+MAX_TIMEOUT_S = int(threading.TIMEOUT_MAX)
 
 T = TypeVar("T")
 
@@ -61,8 +64,11 @@ class Client:
         min_height: int = 0,
         trusted_header: str | None = None,
     ) -> None:
-        if not (timeout_s > 0 and request_timeout_s > 0):
-            raise ValueError(f"timeout_s is {timeout_s} and request_timeout_s is {request_timeout_s}, expected above 0")
+        if not (0 < timeout_s <= MAX_TIMEOUT_S and 0 < request_timeout_s):
+            raise ValueError(
+                f"timeout_s is {timeout_s} and request_timeout_s is {request_timeout_s}, expected above 0, and "
+                f"timeout_s at most {MAX_TIMEOUT_S}"
+            )
         self._settings = Settings(
             genesis,
             normalize_urls(urls, token is not None),

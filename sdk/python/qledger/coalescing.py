@@ -3,8 +3,12 @@
 A call is a generator of steps. It yields an item to a Coalescer, whose worker thread processes a batch of items and
 resumes each generator. The calling thread only waits, because the same code takes about twice as long if it moves
 to another core for every call. No caller blocks on a shared lock (journal/python-sdk.md).
+
+A signal handler can raise between any two calls of a calling thread. So whatever that thread reserves either expires,
+or is restored by a waiting caller.
 """
 
+import math
 import queue
 import threading
 import time
@@ -21,6 +25,8 @@ MAX_WAKING_THREADS = 2
 # Above this many running batches the interval grows in proportion, so that a delay causes fewer requests, not more.
 BASE_BATCH_COUNT = 4
 START_INTERVAL_S = 0.005
+# How soon a waiting call redoes a step of scheduling that an interrupted call has left incomplete.
+RECOVERY_INTERVAL_S = 1.0
 
 T = TypeVar("T")
 
@@ -37,7 +43,7 @@ class WakeupQueue:
 
     def __init__(self) -> None:
         self._pending: deque[Signal] = deque()
-        self._permits = [None] * MAX_WAKING_THREADS
+        self._permits = deque([None] * MAX_WAKING_THREADS, MAX_WAKING_THREADS)
 
     def schedule_wakeup(self, signal: Signal) -> None:
         self._pending.append(signal)
@@ -62,7 +68,7 @@ class WakeupQueue:
 class Task(Generic[T]):
     """One call, from its first step until its caller has the result."""
 
-    __slots__ = ("_steps", "_workers", "_wakeups", "_signal", "_ended", "_result")
+    __slots__ = ("_steps", "_workers", "_wakeups", "_signal", "_ended", "_result", "_coalescer")
 
     def __init__(self, steps: Steps[T], workers: WorkerPool, wakeups: WakeupQueue) -> None:
         self._steps, self._workers, self._wakeups = steps, workers, wakeups
@@ -70,6 +76,7 @@ class Task(Generic[T]):
         # Acquired once: by the last step, or by a caller that was interrupted.
         self._ended = threading.Lock()
         self._result: T | Exception
+        self._coalescer: Coalescer[Any] | None = None
 
     def has_ended(self) -> bool:
         return self._ended.locked()
@@ -78,10 +85,7 @@ class Task(Generic[T]):
         if self.has_ended():
             return
         try:
-            if (request := self._steps.throw(error) if error else next(self._steps)) is None:
-                return self._workers.start_task(self.run_step)
-            coalescer, item, size = request
-            return coalescer.add_waiter(Waiter(item, size, self))
+            return self._start_request(self._steps.throw(error) if error else next(self._steps))
         except StopIteration as stop:
             self._result = stop.value
         except Exception as failure:
@@ -89,13 +93,27 @@ class Task(Generic[T]):
         if self._ended.acquire(blocking=False):
             self._wakeups.schedule_wakeup(self._signal)
 
+    def _start_request(self, request: Request) -> None:
+        if request is None:
+            return self._workers.start_task(self.run_step)
+        self._coalescer, item, size = request
+        request[0].add_waiter(Waiter(item, size, self))
+
+    def _wait_for_signal(self) -> None:
+        while True:
+            try:
+                return self._signal.get(timeout=RECOVERY_INTERVAL_S)
+            except queue.Empty:
+                if self.has_ended():
+                    # The wakeup lacks a permit, which an interrupted call may have lost.
+                    return self._wakeups.release_permit()
+                if self._coalescer:
+                    self._coalescer.schedule_batch()
+
     def wait_for_result(self, first_request: Request) -> T:
         try:
-            if first_request is None:
-                self._workers.start_task(self.run_step)
-            else:
-                first_request[0].add_waiter(Waiter(first_request[1], first_request[2], self))
-            self._signal.get()
+            self._start_request(first_request)
+            self._wait_for_signal()
         finally:
             if not self._ended.acquire(blocking=False):
                 self._wakeups.release_permit()
@@ -135,25 +153,19 @@ class Coalescer(Generic[T]):
         self._waiters: deque[Waiter[T]] = deque()
         self._next_start_time = 0.0
         self._running_thread_ids: set[int] = set()
-        # Held while a task is scheduled that will take every waiter.
-        self._scheduled = threading.Lock()
+        # Until this time a task is scheduled that will take every waiter. A second one would be harmless.
+        self._schedule_expiry = -math.inf
 
     def add_waiter(self, waiter: Waiter[T]) -> None:
         self._waiters.append(waiter)
-        self._schedule_batch()
+        self.schedule_batch()
 
-    def _schedule_batch(self) -> None:
-        if self._waiters and self._scheduled.acquire(blocking=False):
-            try:
-                self._workers.start_task(self._run_batch)
-            except BaseException:
-                # The next call schedules the batch, if this one is interrupted or cannot start a thread.
-                self._clear_schedule()
-                raise
-
-    def _clear_schedule(self) -> None:
-        with suppress(RuntimeError):
-            self._scheduled.release()
+    def schedule_batch(self) -> None:
+        if self._waiters and (now := time.monotonic()) >= self._schedule_expiry:
+            self._schedule_expiry = (
+                now if now > self._next_start_time else self._next_start_time
+            ) + RECOVERY_INTERVAL_S
+            self._workers.start_task(self._run_batch)
 
     def _run_batch(self) -> None:
         if (delay_s := self._next_start_time - time.monotonic()) > 0:
@@ -168,10 +180,10 @@ class Coalescer(Generic[T]):
             while not batch or size + self._waiters[0].size <= MAX_BATCH_SIZE:
                 batch.append(self._waiters.popleft())
                 size += batch[-1].size
-        self._clear_schedule()
+        self._schedule_expiry = -math.inf
         failure = None
         try:
-            self._schedule_batch()
+            self.schedule_batch()
             if batch:
                 self._process_batch(batch)
         except Exception as error:

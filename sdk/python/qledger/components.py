@@ -46,7 +46,7 @@ class Components:
     def __init__(self, settings: Settings) -> None:
         self.process_id = os.getpid()
         self.chain = VerifiedChain(settings.genesis)
-        state = ChainState(self.chain, settings.state_directory)
+        state = ChainState(self.chain, settings.state_directory, settings.timeout_s)
         http = HttpClient(settings.urls, settings.token, settings.ca_certificate)
         self.nodes = NodeSet(self.chain, settings.urls, http, settings.request_timeout_s, state.directory)
         headers = HeaderReader(self.chain, self.nodes)

@@ -3,16 +3,20 @@
 The pool takes no lock and polls no idle connection, which limited the rate with httpx (journal/python-sdk.md).
 """
 
+import math
 import ssl
+import threading
 import time
 from collections import deque
 from collections.abc import Sequence
 from contextlib import suppress
+from functools import partial
 from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection, IncompleteRead
 from pathlib import Path
 from urllib.parse import urlsplit
 
 from .errors import TransportError, sanitize_text
+from .request_socket import POLL_INTERVAL_S, RequestSocket, RequestTimer
 
 # The receipts of a full block take 52 MiB.
 MAX_RESPONSE_BYTES = 64 << 20
@@ -20,6 +24,8 @@ MAX_ERROR_BYTES = 64 << 10
 MAX_INTERIM_RESPONSES = 64
 READ_SIZE = 1 << 20
 CONNECT_TIMEOUT_S = 2.0
+# For each node. Neither a name lookup nor a connection attempt can be cancelled when its call ends.
+MAX_CONNECTION_ATTEMPTS = 32
 MAX_IDLE_CONNECTIONS = 64
 # Below the 30 s after which a node closes an idle connection.
 MAX_IDLE_S = 20.0
@@ -39,7 +45,7 @@ class FinalResponse(HTTPResponse):
 
 
 class HttpClient:
-    """Thread-safe. Open connections are not limited, so that waiting requests cannot block a probe."""
+    """Thread-safe. A request ends with its call, so the callers bound the open connections."""
 
     def __init__(self, urls: Sequence[str], token: str | None, ca_certificate: Path | None) -> None:
         if token is not None and not (token.isascii() and token.isprintable() and token.split() == [token]):
@@ -50,6 +56,9 @@ class HttpClient:
         self._parts = {url: urlsplit(url) for url in urls}
         # Each connection with the time at which it became idle, oldest first.
         self._idle: dict[str, deque[tuple[HTTPConnection, float]]] = {url: deque() for url in urls}
+        self._connect_permits = {url: threading.Semaphore(MAX_CONNECTION_ATTEMPTS) for url in urls}
+        # By URL. It only estimates a node's transfer rate, so a lost update is harmless.
+        self.received_byte_counts = dict.fromkeys(urls, 0)
 
     def close(self) -> None:
         self.is_closed = True
@@ -57,43 +66,67 @@ class HttpClient:
             self._close_idle(url, 0)
 
     def send_request(
-        self, url: str, target: str, body: bytes | None, content_type: str, timeout_s: float
+        self,
+        url: str,
+        target: str,
+        body: bytes | None,
+        content_type: str,
+        timeout_s: float,
+        *,
+        deadline: float = math.inf,
+        call_ended: threading.Event | None = None,
     ) -> tuple[int, bytes]:
         """Return the HTTP status and the response's body. `target` is the path and query below `url`."""
-        deadline, method = time.monotonic() + timeout_s, "GET" if body is None else "POST"
+        timer, method = RequestTimer(timeout_s, deadline, call_ended), "GET" if body is None else "POST"
         headers = self._headers if body is None else self._headers | {"Content-Type": content_type}
         reused = self._take_idle(url)
         while True:
-            connection = reused or self._create_connection(url, timeout_s)
+            connection, stream = reused or self._create_connection(url), None
             try:
                 if connection.sock is None:
-                    connection.response_class = FinalResponse
-                    connection.connect()
-                # Setting a timeout is a system call, and so releases the interpreter lock.
-                if connection.sock.gettimeout() != timeout_s:
-                    connection.sock.settimeout(timeout_s)
+                    self._open_connection(url, connection, timer)
+                stream = connection.sock
+                connection.sock = RequestSocket(stream, timer, partial(self._record_received, url))
                 # A proxy may send status 413 and close the connection before it has read the body.
                 with suppress(ConnectionError, ssl.SSLEOFError):
                     connection.request(method, self._parts[url].path + target, body, headers)
                 with connection.getresponse() as response:
-                    data = read_body(response, deadline)
+                    data = read_body(response)
                 break
-            except (OSError, HTTPException, ValueError) as error:
+            # A malformed response makes `http.client` raise undocumented exceptions, such as OverflowError.
+            except Exception as error:
                 connection.close()
+                if stream:
+                    stream.close()
                 # The node may have closed the idle connection. Every request of the API is safe to repeat.
                 if not (reused and isinstance(error, ConnectionError | ssl.SSLError)):
                     raise TransportError(f"{type(error).__name__}: {sanitize_text(str(error), 512)}") from error
                 reused = None
-        if connection.sock is not None:
+        if connection.sock is None:
+            stream.close()
+        else:
+            connection.sock = stream
             self._idle[url].append((connection, time.monotonic()))
             self._close_idle(url, 0 if self.is_closed else MAX_IDLE_CONNECTIONS)
         return response.status, data
 
-    def _create_connection(self, url: str, timeout_s: float) -> HTTPConnection:
-        parts, timeout_s = self._parts[url], min(timeout_s, CONNECT_TIMEOUT_S)
-        if parts.scheme == "https":
-            return HTTPSConnection(parts.netloc, timeout=timeout_s, context=self._context)
-        return HTTPConnection(parts.netloc, timeout=timeout_s)
+    def _record_received(self, url: str, byte_count: int) -> None:
+        self.received_byte_counts[url] += byte_count
+
+    def _create_connection(self, url: str) -> HTTPConnection:
+        if (parts := self._parts[url]).scheme == "https":
+            return HTTPSConnection(parts.netloc, context=self._context)
+        return HTTPConnection(parts.netloc)
+
+    def _open_connection(self, url: str, connection: HTTPConnection, timer: RequestTimer) -> None:
+        while not self._connect_permits[url].acquire(timeout=min(POLL_INTERVAL_S, timer.get_remaining_s())):
+            pass
+        try:
+            connection.response_class = FinalResponse
+            connection.timeout = min(CONNECT_TIMEOUT_S, timer.get_remaining_s())
+            connection.connect()
+        finally:
+            self._connect_permits[url].release()
 
     def _take_idle(self, url: str) -> HTTPConnection | None:
         with suppress(IndexError):
@@ -110,14 +143,12 @@ class HttpClient:
                 self._idle[url].popleft()[0].close()
 
 
-def read_body(response: HTTPResponse, deadline: float) -> bytes:
+def read_body(response: HTTPResponse) -> bytes:
     body, max_bytes = bytearray(), MAX_RESPONSE_BYTES if response.status == 200 else MAX_ERROR_BYTES
     while chunk := response.read1(READ_SIZE):
         body += chunk
         if len(body) > max_bytes:
             raise HTTPException(f"the response exceeds {max_bytes} bytes")
-        if time.monotonic() > deadline:
-            raise TimeoutError(f"the response was incomplete at the timeout, after {len(body)} bytes")
     if response.length:
         raise IncompleteRead(bytes(body), response.length)
     return bytes(body)

@@ -4,7 +4,6 @@ import struct
 from collections.abc import Container, Iterable, Iterator
 from dataclasses import dataclass
 from functools import partial
-from itertools import count
 from typing import NamedTuple
 
 from msgspec import Struct
@@ -191,9 +190,9 @@ class CutoffReader:
         self, opening: MemberSnapshot, last_height: int | None = None
     ) -> Iterator[tuple[int, StatementEntry]]:
         """Yield each account and entry after `opening`, through `last_height` or without end. None is omitted."""
-        accounts, first_height = set(opening.balances), opening.height + 1
-        for height in count(first_height) if last_height is None else range(first_height, last_height + 1):
-            for receipt in self._reader.get_block_receipts(height).iterate_member_receipts(accounts):
+        accounts = set(opening.balances)
+        for _, block in self._reader.iterate_blocks(opening.height + 1, last_height):
+            for receipt in block.iterate_member_receipts(accounts):
                 if (added := find_added_account(opening.member, receipt)) is not None:
                     accounts.add(added)
                 for account in filter(accounts.__contains__, list_parties(receipt)):
@@ -211,9 +210,8 @@ class CutoffReader:
 
     def _iterate_receipts(self, after_height: int, last_height: int, accounts: frozenset[int]) -> Iterator[Receipt]:
         """Yield the settled receipts of `accounts`, or of all if it is empty."""
-        for height in range(after_height + 1, last_height + 1):
-            receipts = self._reader.get_block_receipts(height).select_receipts(accounts)
-            yield from (receipt for receipt in receipts if receipt.reason is None)
+        for _, block in self._reader.iterate_blocks(after_height + 1, last_height):
+            yield from (receipt for receipt in block.select_receipts(accounts) if receipt.reason is None)
 
     def _iterate_segments(self, table: Table, min_height: int, member: int | None) -> Iterator[Segment]:
         def fetch_page(page: int, node: Node) -> list[Segment]:

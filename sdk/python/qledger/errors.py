@@ -66,5 +66,14 @@ class StateError(QledgerError):
     """The state directory is damaged, or cannot be read or written."""
 
 
+def convert_error(error: Exception) -> QledgerError:
+    """Any exception from handling a node's response is that node's failure, because the node chose the input."""
+    if isinstance(error, QledgerError):
+        return error
+    converted = VerificationError(f"the response caused {type(error).__name__}: {sanitize_text(str(error), 512)}")
+    converted.__cause__ = error
+    return converted
+
+
 # The failures of one node, after which another node may still answer.
 NODE_ERRORS = (VerificationError, TransportError, ApiError)

@@ -3,8 +3,8 @@
 import os
 import sys
 import tempfile
-from collections.abc import Iterator
-from contextlib import contextmanager
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 if sys.platform == "win32":
@@ -31,33 +31,76 @@ def create_directory(directory: Path) -> None:
         sync_directory(directory.parent)
 
 
-def replace_file(path: Path, data: bytes, is_durable: bool = True) -> None:
-    """No reader sees a partial file."""
-    descriptor, temporary_path = tempfile.mkstemp(".tmp", path.name, path.parent)
+def write_temporary_file(directory: Path, name: str, data: bytes, is_durable: bool = True) -> Path:
+    descriptor, path = tempfile.mkstemp(".tmp", name, directory)
     try:
         with open(descriptor, "wb") as file:
             file.write(data)
             file.flush()
             if is_durable:
                 os.fsync(descriptor)
-        os.replace(temporary_path, path)
     except OSError:
-        os.unlink(temporary_path)
+        Path(path).unlink(missing_ok=True)
+        raise
+    return Path(path)
+
+
+def replace_file(path: Path, data: bytes, is_durable: bool = True) -> None:
+    """No reader sees a partial file."""
+    temporary_path = write_temporary_file(path.parent, path.name, data, is_durable)
+    try:
+        temporary_path.replace(path)
+    except OSError:
+        temporary_path.unlink()
         raise
     if is_durable:
         sync_directory(path.parent)
 
 
+def replace_files_if(directory: Path, files: Mapping[str, bytes], is_unchanged: Callable[[], bool]) -> bool:
+    """Replace `files` durably and in order, unless another writer intervenes. Return whether all were replaced.
+
+    Each writer deletes the others' temporary files before it calls `is_unchanged`. So a writer that was suspended
+    after that call cannot rename its files over later ones, and none waits for another (K2).
+    """
+    pending_directory, paths = directory / "pending", {}
+    pending_directory.mkdir(0o700, exist_ok=True)
+    try:
+        for name, data in files.items():
+            paths[name] = write_temporary_file(pending_directory, name, data)
+        if not is_unchanged():
+            return False
+        for other_path in set(pending_directory.iterdir()).difference(paths.values()):
+            other_path.unlink(missing_ok=True)
+        if not is_unchanged():
+            return False
+        for name, path in paths.items():
+            try:
+                path.replace(directory / name)
+            except FileNotFoundError:
+                return False
+            sync_directory(directory)
+        return True
+    finally:
+        for path in paths.values():
+            path.unlink(missing_ok=True)
+
+
 @contextmanager
-def lock_file(path: Path) -> Iterator[None]:
-    """Exclude other threads and processes."""
-    with path.open("ab") as file:
+def try_shared_lock(path: Path) -> Iterator[bool]:
+    """Yield whether the lock was acquired. Windows has only exclusive locks."""
+    with path.open("a+b") as file:
+        is_locked = False
         if sys.platform == "win32":
-            msvcrt.locking(file.fileno(), msvcrt.LK_LOCK, 1)
+            with suppress(PermissionError):
+                msvcrt.locking(file.fileno(), msvcrt.LK_NBLCK, 1)
+                is_locked = True
         else:
-            fcntl.flock(file, fcntl.LOCK_EX)
+            with suppress(BlockingIOError):
+                fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
+                is_locked = True
         try:
-            yield
+            yield is_locked
         finally:
             # Closing does not suffice: a child that was forked meanwhile shares the descriptor and its lock.
             if sys.platform != "win32":

@@ -2,17 +2,18 @@
 
 from contextlib import suppress
 from dataclasses import dataclass, field
+from functools import partial
 
-from .chain import VerifiedChain, VerifiedHeader, check_same_block
+from .chain import MAX_REQUIRED_LINK_LENGTH, VerifiedChain, VerifiedHeader, check_same_block
 from .errors import NODE_ERRORS, VerificationError, WrongChainError
 from .hedging import MAX_FANOUT, READ, Call
 from .locks import KeyedLocks
-from .nodes import NodeSet
+from .nodes import STALL_TIMEOUT_S, NodeSet
 from .schema import BlockView, CertifiedHeader, NodeStatus, TransitionPage
 from .transport import Node
 
-# The longest hash chain that is downloaded for a header of retired keys.
-MAX_LINK_LENGTH = 2048
+# The headers of a hash chain that are requested at once.
+LINK_WINDOW_SIZE = 32
 # How many listed nodes must serve an older header of retired keys.
 WITNESS_COUNT = 2
 
@@ -42,7 +43,7 @@ class HeaderReader:
     def fetch_header(self, node: Node, height: int) -> VerifiedHeader:
         if header := self.chain.get_header(height):
             return header
-        with self._fetch_locks.hold_lock((node.url, height), node.deadline):
+        with self._fetch_locks.hold_lock(node, height):
             return self.chain.get_header(height) or self.verify_header(node, fetch_certified(node, height))
 
     def verify_header(self, node: Node, certified: CertifiedHeader) -> VerifiedHeader:
@@ -54,11 +55,15 @@ class HeaderReader:
             self._explain_rejection(node)
             raise
         height, trusted_height = certified.header.height, self.chain.get_first_trusted_height()
-        if needs_witnesses := trusted_height - height > MAX_LINK_LENGTH:
-            self._confirm_with_witnesses(certified)
-        else:
-            self._fetch_hash_chain(node, height, trusted_height)
-        return self.chain.insert_certified(certified, needs_witnesses)
+        if trusted_height - height > MAX_REQUIRED_LINK_LENGTH:
+            if (count := self._count_witnesses(certified)) >= min(WITNESS_COUNT, len(self.nodes.urls)):
+                return self.chain.insert_certified(certified, has_witnesses=True)
+            if trusted_height - height > self.chain.get_max_link_length():
+                raise VerificationError(
+                    f"{count} node serves block {height} of replaced keys, expected {WITNESS_COUNT}"
+                )
+        self._fetch_hash_chain(node, height, trusted_height)
+        return self.chain.insert_certified(certified)
 
     def _verify_certificate(self, node: Node, certified: CertifiedHeader) -> None:
         epoch, known_epoch = certified.header.membership_epoch, self.chain.get_latest_epoch()
@@ -91,17 +96,28 @@ class HeaderReader:
 
     def _fetch_hash_chain(self, node: Node, parent_height: int, trusted_height: int) -> None:
         """Cache the headers from `trusted_height` down to the child of `parent_height`."""
-        for height in range(trusted_height, parent_height, -1):
-            if self.chain.get_header(height):
-                continue
-            certified = fetch_certified(node, height)
-            if height == trusted_height:
-                self._verify_certificate(node, certified)
-                self.chain.insert_certified(certified)
-            elif not self.chain.insert_matching(certified):
-                raise VerificationError(f"block {height} is no ancestor of block {trusted_height}")
+        missing = (height for height in range(trusted_height, parent_height, -1) if not self.chain.get_header(height))
+        for highest in missing:
+            # Concurrent calls share a window, and wait only briefly for a slow node.
+            with self._fetch_locks.try_lock(highest, STALL_TIMEOUT_S):
+                heights = range(highest, max(parent_height, highest - LINK_WINDOW_SIZE), -1)
+                futures = [
+                    self.nodes.workers.submit_task(partial(fetch_certified, node, height))
+                    for height in heights
+                    if not self.chain.get_header(height)
+                ]
+                for future in futures:
+                    self._insert_link(node, future.result(), trusted_height)
 
-    def _confirm_with_witnesses(self, certified: CertifiedHeader) -> None:
+    def _insert_link(self, node: Node, certified: CertifiedHeader, trusted_height: int) -> None:
+        if certified.header.height == trusted_height:
+            self._verify_certificate(node, certified)
+            self.chain.insert_certified(certified)
+        elif not self.chain.insert_matching(certified):
+            raise VerificationError(f"block {certified.header.height} is no ancestor of block {trusted_height}")
+
+    def _count_witnesses(self, certified: CertifiedHeader) -> int:
+        """Count the listed nodes that serve `certified`. Fail if one serves another valid certificate."""
         height = certified.header.height
 
         def ask_witness(witness: Node) -> None:
@@ -110,6 +126,4 @@ class HeaderReader:
                 self._verify_certificate(witness, other)
                 check_same_block(certified, other)
 
-        count = len(Call(self.nodes, READ, MAX_FANOUT, self.nodes.request_timeout_s, ask_witness).collect_answers())
-        if count < min(WITNESS_COUNT, len(self.nodes.urls)):
-            raise VerificationError(f"{count} node serves block {height} of replaced keys, expected {WITNESS_COUNT}")
+        return len(Call(self.nodes, READ, MAX_FANOUT, self.nodes.request_timeout_s, ask_witness).collect_answers())

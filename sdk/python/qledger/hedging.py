@@ -9,7 +9,7 @@ from dataclasses import dataclass
 from functools import partial
 from typing import Generic, Self, TypeVar
 
-from .errors import ApiError, ConflictError, QledgerError, StateError, UnavailableError, WrongChainError
+from .errors import ApiError, ConflictError, QledgerError, StateError, UnavailableError, WrongChainError, convert_error
 from .latency import LatencyEstimator
 from .nodes import PROBE_INTERVAL_S, STALL_TIMEOUT_S, NodeSet, Rank
 from .transport import Node
@@ -23,6 +23,8 @@ MAX_EARLY_HEDGES = 2
 MAX_INTERACTIVE_TRANSACTIONS = 500
 # The cap on a node's retry hint, and the delay after an error that is not retryable.
 MAX_RETRY_DELAY_S = 1.0
+# A download from a node that sends this fast is limited by the link, which a further copy would share.
+DOWNLOAD_BYTES_PER_SECOND = 128 << 10
 # How often a call checks the probes of its open nodes. An answer ends the wait at once.
 TIMER_INTERVAL_S = 0.05
 
@@ -60,9 +62,9 @@ def compute_retry_delay(error: QledgerError) -> float:
 
 def require_recoverable(error: Exception) -> QledgerError:
     """Raise `error` unless another node may still succeed."""
-    if not isinstance(error, QledgerError) or isinstance(error, ConflictError | StateError):
+    if isinstance(error, ConflictError | StateError):
         raise error
-    return error
+    return convert_error(error)
 
 
 class Call(Generic[T]):
@@ -73,6 +75,10 @@ class Call(Generic[T]):
     ) -> None:
         self._nodes, self._kind, self._attempt = nodes, kind, attempt
         self._deadline = time.monotonic() + timeout_s
+        # From then on a download is hedged at any rate, because a faulty node can send useless bytes.
+        self._max_download_time = time.monotonic() + timeout_s / 2
+        # The bytes that each node had sent when its copy started.
+        self._start_byte_counts: dict[str, int] = {}
         self._untried_urls = list(nodes.urls)
         # `_target_count` attempts should be open or answered. Each hedge adds one.
         self._expected_count = self._target_count = min(fanout, len(nodes.urls))
@@ -162,6 +168,7 @@ class Call(Generic[T]):
             if self._retry_times.pop(url, None) is None:
                 self._untried_urls.remove(url)
             self._start_times[url] = time.monotonic()
+            self._start_byte_counts[url] = self._nodes.http.received_byte_counts[url]
             self._hedge_time = time.monotonic() + self._hedge_delay_s * min(2**self._hedge_count, MAX_BACKOFF_FACTOR)
             self._probed_urls.add(url)
             self._nodes.workers.start_task(partial(self._run_attempt, url))
@@ -202,13 +209,15 @@ class Call(Generic[T]):
                 if self._nodes.get_rank(url) != Rank.HEALTHY:
                     self._nodes.probe_alternatives(url, MAX_FANOUT)
             # If no node is available, they are all overloaded or the client is, and another copy helps nothing.
-            if self._nodes.health[url].failed_probe_time > self._start_times[url] and self._nodes.count_available():
+            has_failed_probe = self._nodes.health[url].failed_probe_time > self._start_times[url]
+            # A download that fills the link delays the probes.
+            if has_failed_probe and self._nodes.count_available() and not self._is_downloading(url):
                 self._probed_urls.remove(url)
                 self._target_count += 1
 
     def _hedge_if_late(self) -> None:
         is_useful = len(self._answers) < min(2, self._expected_count) and self._count_active() >= self._target_count
-        if not (is_useful and self._start_times):
+        if not (is_useful and self._start_times) or any(map(self._is_downloading, self._start_times)):
             return
         is_late = time.monotonic() >= self._hedge_time
         is_unhealthy = self._nodes.get_rank(next(reversed(self._start_times))) != Rank.HEALTHY
@@ -219,6 +228,12 @@ class Call(Generic[T]):
         if (is_late or next_rank == Rank.HEALTHY) and self._reserve_hedge(next_rank):
             self._target_count += 1
             self._hedge_count += 1
+
+    def _is_downloading(self, url: str) -> bool:
+        if self._kind is not DOWNLOAD or self._expected_count > 1 or time.monotonic() >= self._max_download_time:
+            return False
+        byte_count = self._nodes.http.received_byte_counts[url] - self._start_byte_counts[url]
+        return byte_count > DOWNLOAD_BYTES_PER_SECOND * (time.monotonic() - self._start_times[url])
 
     def _reserve_hedge(self, next_rank: Rank) -> bool:
         if not (transaction_count := self._kind.transaction_count):

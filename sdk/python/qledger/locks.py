@@ -1,12 +1,12 @@
 """Locks by key."""
 
 import threading
-import time
 from collections.abc import Hashable, Iterator
 from contextlib import contextmanager
 from weakref import WeakValueDictionary
 
-from .errors import TransportError
+from .request_socket import POLL_INTERVAL_S
+from .transport import Node
 
 
 class KeyedLocks:
@@ -17,12 +17,23 @@ class KeyedLocks:
         self._table_lock = threading.Lock()
 
     @contextmanager
-    def hold_lock(self, key: Hashable, deadline: float) -> Iterator[None]:
+    def try_lock(self, key: Hashable, timeout_s: float) -> Iterator[bool]:
+        """Yield whether the lock was acquired within `timeout_s`."""
         with self._table_lock:
             lock = self._locks.setdefault(key, threading.Lock())
-        if not lock.acquire(timeout=max(0, deadline - time.monotonic())):
-            raise TransportError("the timeout passed during another call's request for the same block")
+        is_locked = lock.acquire(timeout=max(0, timeout_s))
         try:
-            yield
+            yield is_locked
         finally:
-            lock.release()
+            if is_locked:
+                lock.release()
+
+    @contextmanager
+    def hold_lock(self, node: Node, height: int) -> Iterator[None]:
+        """Lock `height` at one node. The wait ends with the node's call."""
+        while True:
+            node.check_call_is_open()
+            with self.try_lock((node.url, height), POLL_INTERVAL_S) as is_locked:
+                if is_locked:
+                    yield
+                    return

@@ -13,7 +13,7 @@ from functools import partial
 import msgspec
 
 from .coalescing import Coalescer, Steps, Waiter
-from .errors import NODE_ERRORS, ApiError, QledgerError, UnavailableError, VerificationError
+from .errors import NODE_ERRORS, ApiError, QledgerError, UnavailableError, VerificationError, convert_error
 from .hedging import DOWNLOAD, READ, compute_retry_delay, is_permanent_error, require_recoverable
 from .reader import Reader
 from .records import Receipt
@@ -262,10 +262,8 @@ class Lookup:
                     statuses = self._index.fetch_statuses(node, self._orders)
                     receipts = self._index.verify_claims(node, self._orders, statuses)
             except Exception as error:
-                self._callbacks.put(partial(self._record_node_error, url, error))
-                if not isinstance(error, QledgerError) or is_permanent_error(error):
-                    return
-                if self._ended.wait(compute_retry_delay(error)):
+                self._callbacks.put(partial(self._record_node_error, url, failure := convert_error(error)))
+                if is_permanent_error(failure) or self._ended.wait(compute_retry_delay(failure)):
                     return
             else:
                 pruned_height = max(status.known_from for status in statuses) - 1

@@ -144,7 +144,8 @@ class NodeSet:
         return sum(map(self.is_available, self.urls))
 
     def set_available(self, url: str, is_available: bool) -> None:
-        if self.is_available(url) != is_available:
+        # After `close`, every request fails without reaching its node.
+        if self.is_available(url) != is_available and not self.http.is_closed:
             self.health[url].unavailable_until = expiry = 0 if is_available else time.time() + UNAVAILABLE_DURATION_S
             document = UnavailableNodes(STATE_VERSION, self._read_expiries() | {url: int(1000 * expiry)})
             with suppress(OSError):
@@ -181,7 +182,8 @@ class NodeSet:
         with self._probe_lock:
             if time.monotonic() < self.health[url].next_probe_time:
                 return
-            self.health[url].next_probe_time = math.inf
+            # Finite, because an interrupt can keep the probe from starting.
+            self.health[url].next_probe_time = time.monotonic() + 4 * STALL_TIMEOUT_S
         self.workers.start_task(partial(self._probe_node, url))
 
     def probe_alternatives(self, url: str, max_count: int) -> None:
@@ -193,7 +195,7 @@ class NodeSet:
     def _probe_node(self, url: str) -> None:
         health, verified_height, is_available = self.health[url], self.verified_height, False
         health.timing.record_probe_start()
-        with suppress(QledgerError):
+        with suppress(Exception):
             node = Node(self.http, url, STALL_TIMEOUT_S, time.monotonic() + STALL_TIMEOUT_S)
             start_time = time.monotonic()
             status = node.fetch_json("status", {}, NodeStatus)
@@ -204,8 +206,7 @@ class NodeSet:
             is_available = is_serving and not self._is_lagging(status.height, verified_height)
             if is_available and status.backlog_count > BACKLOG_THRESHOLD:
                 health.backlog_until = time.monotonic() + REPORT_DURATION_S
-        if not self.http.is_closed:
-            self.set_available(url, is_available)
+        self.set_available(url, is_available)
         health.timing.record_probe_end()
         health.failed_probe_time = -math.inf if is_available else time.monotonic()
         health.next_probe_time = time.monotonic() + PROBE_INTERVAL_S

@@ -2,6 +2,7 @@
 
 import threading
 from collections.abc import Iterator, Sequence
+from concurrent.futures import FIRST_EXCEPTION, wait
 from dataclasses import dataclass
 from functools import partial
 from itertools import groupby
@@ -21,6 +22,9 @@ MAX_SINGLE_PROOFS = 8
 # Hashing this many receipts takes about as long as one request.
 RECEIPTS_PER_REQUEST = 400
 MAX_CACHED_BLOCKS = 2
+# How many headers, and how many blocks' receipts, a reader that is behind requests at once (K15).
+HEADER_WINDOW_SIZE = 32
+BLOCK_WINDOW_SIZE = 4
 RECEIPT_KIND_OFFSET = 48
 
 
@@ -109,16 +113,47 @@ class Reader:
     def get_block_receipts(self, height: int) -> BlockReceipts:
         """Ask any node, and wait up to the timeout for `height` to be finalized."""
         nodes = self._session.nodes
-        kind = RequestKind.from_block_interval(nodes.block_interval_s) if height > self._chain.head.height else READ
-        self._session.run_call(kind, partial(self._headers.fetch_header, height=height))
+        self._get_header(height)
         nodes.verified_height = max(nodes.verified_height, height)
         return self._session.run_call(DOWNLOAD, partial(self.fetch_block_receipts, height=height))
+
+    def iterate_blocks(self, first_height: int, last_height: int | None) -> Iterator[tuple[int, BlockReceipts]]:
+        """Yield each height with its receipts. No request is open while the consumer runs, except after an error."""
+        session, workers = self._session, self._session.nodes.workers
+        while last_height is None or first_height <= last_height:
+            if first_height > self._chain.head.height:
+                # The latest header also shows how many further blocks are final.
+                kind = RequestKind.from_block_interval(session.nodes.block_interval_s)
+                session.run_call(kind, partial(self._fetch_latest_header, first_height))
+            end_height = min(self._chain.head.height, self._chain.head.height if last_height is None else last_height)
+            heights = range(first_height, end_height + 1)
+            if heights and not self._chain.get_header(first_height):
+                futures = [
+                    workers.submit_task(partial(self._get_header, item)) for item in heights[:HEADER_WINDOW_SIZE]
+                ]
+                wait(futures)
+                futures[0].result()
+            window = heights[:BLOCK_WINDOW_SIZE]
+            downloads = [workers.submit_task(partial(self.get_block_receipts, height)) for height in window]
+            wait(downloads, return_when=FIRST_EXCEPTION)
+            for height, download in zip(window, downloads, strict=True):
+                workers.check_process()
+                yield height, download.result()
+            first_height += len(window)
+
+    def _fetch_latest_header(self, min_height: int, node: Node) -> VerifiedHeader:
+        return self._headers.fetch_latest_header(node.replace_min_height(max(min_height, node.min_height)))
+
+    def _get_header(self, height: int) -> VerifiedHeader:
+        interval_s = self._session.nodes.block_interval_s
+        kind = RequestKind.from_block_interval(interval_s) if height > self._chain.head.height else READ
+        return self._session.run_call(kind, partial(self._headers.fetch_header, height=height))
 
     def fetch_block_receipts(self, node: Node, height: int) -> BlockReceipts:
         header = self._headers.fetch_header(node, height)
         if (block := self._blocks.get(header)) is not None:
             return block
-        with self._fetch_locks.hold_lock((node.url, height), node.deadline):
+        with self._fetch_locks.hold_lock(node, height):
             if (block := self._blocks.get(header)) is not None:
                 return block
             data = node.fetch_bytes(f"blocks/{height}/receipts", {"min_height": height})

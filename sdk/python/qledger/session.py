@@ -5,14 +5,15 @@ import re
 import threading
 import time
 from collections.abc import Callable
-from contextlib import suppress
+from concurrent.futures import wait
 from dataclasses import replace
+from functools import partial
 from typing import TypeVar
 
 from .coalescing import Scheduler
-from .errors import NODE_ERRORS, ApiError, UnavailableError, WrongChainError
+from .errors import ApiError, UnavailableError, WrongChainError
 from .headers import HeaderReader, fetch_certified
-from .hedging import MAX_FANOUT, READ, Call, RequestKind
+from .hedging import MAX_FANOUT, READ, Call, RequestKind, require_recoverable
 from .nodes import STALL_TIMEOUT_S
 from .state import ChainState
 from .transport import Node
@@ -39,7 +40,8 @@ class Session:
         self._survey_time: float | None = None
         scheduler = Scheduler(self.nodes.workers)
         self.run_steps, self.run_from_caller = scheduler.run_steps, scheduler.run_from_caller
-        self._survey_lock = threading.Lock()
+        # Only its owner can release an RLock, so a call can try that wherever it was interrupted.
+        self._survey_lock = threading.RLock()
 
     def get_verified_height(self) -> int:
         return max(self.chain.head.height, self._min_height)
@@ -95,27 +97,35 @@ class Session:
     def prepare_call(self, *, is_local: bool = False) -> bool:
         """Adopt the stored head, and survey the nodes if that is due. Return whether it did survey them."""
         self.state.load_head()
-        # Every call waits for the first survey. A later survey delays only the call that runs it.
-        if not self._survey_lock.acquire(timeout=self.timeout_s if self._survey_time is None else 0):
-            if self._survey_time is None:
-                raise UnavailableError(f"no node gave a verified header within {self.timeout_s} s")
+        if self.has_recent_survey():
             return False
+        deadline = time.monotonic() + self.timeout_s
         try:
-            if self.has_recent_survey():
+            # Every call waits for the first survey. A later survey delays only the call that runs it.
+            is_locked = self._survey_lock.acquire(timeout=self.timeout_s if self._survey_time is None else 0)
+            if not is_locked and self._survey_time is None:
+                raise UnavailableError(f"no node gave a verified header within {self.timeout_s} s")
+            if not is_locked or self.has_recent_survey():
                 return False
             if self._survey_time is None and self._trusted_header:
-                self._fetch_trusted_header(*self._trusted_header)
-            self._survey_nodes(is_local)
+                self._fetch_trusted_header(*self._trusted_header, deadline)
+            self._survey_nodes(is_local, deadline)
             self._survey_time = time.monotonic()
             return True
         finally:
-            self._survey_lock.release()
+            try:  # noqa: SIM105 (a signal handler could raise in `suppress`, before the release)
+                self._survey_lock.release()
+            except RuntimeError:
+                pass
 
-    def _survey_nodes(self, is_local: bool) -> None:
+    def _survey_nodes(self, is_local: bool, deadline: float) -> None:
         """Verify the latest header of each listed node, so that one honest node reveals every membership change."""
         previous_height = self.chain.head.height
         tips = self._collect_answers(
-            READ, MAX_FANOUT, lambda node: self.headers.fetch_latest_header(replace(node, is_local=is_local))
+            READ,
+            MAX_FANOUT,
+            lambda node: self.headers.fetch_latest_header(replace(node, is_local=is_local)),
+            deadline - time.monotonic(),
         )
         # A header that a later answer's transition has discarded counts as height 0.
         heights = {url: tip.height if self.chain.get_header(tip.height) == tip else 0 for url, tip in tips.items()}
@@ -124,19 +134,37 @@ class Session:
         for url in heights if len(heights) > 1 else ():
             self.nodes.start_probe(url)
         url = max(heights, key=heights.__getitem__)
-        node = Node(self.nodes.http, url, STALL_TIMEOUT_S, time.monotonic() + self.timeout_s)
-        # Detects a fork whose tips have different heights. The node may have pruned a height, so only a conflict fails.
-        for height in {previous_height, *heights.values()}:
-            if max(1, self.chain.get_first_trusted_height()) <= height < heights[url] - 1:
-                with self.state.guard_conflicts(), suppress(*NODE_ERRORS):
-                    self.headers.verify_header(node, fetch_certified(node, height))
+        linked_heights = range(max(1, self.chain.get_first_trusted_height()), heights[url] - 1)
+        self._compare_ancestors(url, [item for item in {previous_height, *heights.values()} if item in linked_heights])
         self.chain.committed_height = math.inf
 
-    def _fetch_trusted_header(self, height: int, block_hash: bytes) -> None:
+    def _compare_ancestors(self, url: str, heights: list[int]) -> None:
+        """Detect a fork whose tips have different heights. A height may be pruned, so only a conflict fails."""
+        node = Node(self.nodes.http, url, STALL_TIMEOUT_S, time.monotonic() + STALL_TIMEOUT_S)
+
+        def compare_header(height: int) -> None:
+            with self.state.guard_conflicts():
+                self.headers.verify_header(node, fetch_certified(node, height))
+
+        futures = [self.nodes.workers.submit_task(partial(compare_header, height)) for height in heights]
+        # A name lookup ignores the node's deadline. The margin covers the verification of a late answer.
+        for future in wait(futures, 2 * STALL_TIMEOUT_S).done:
+            if isinstance(error := future.exception(), Exception):
+                require_recoverable(error)
+
+    def _fetch_trusted_header(self, height: int, block_hash: bytes, deadline: float) -> None:
         """Learn the memberships up to the trusted header from a node that has this block."""
 
         def fetch_block(node: Node) -> None:
-            certified = fetch_certified(node, height) if height else None
+            try:
+                certified = fetch_certified(node, height) if height else None
+            except ApiError as error:
+                if error.code != "history_unavailable":
+                    raise
+                if self.state.has_trusted_header(height, block_hash):
+                    return
+                message = f"{error.message}; trusted_header names that block, so give a more recent one"
+                raise ApiError(error.http_status, error.code, message) from error
             if (actual := certified.header.compute_hash() if certified else self.chain.chain_id) != block_hash:
                 raise WrongChainError(f"{node.url} has block {height}:{actual.hex()}, expected {block_hash.hex()}")
             if certified:
@@ -144,6 +172,7 @@ class Session:
                 # The hash of an epoch's last block commits neither to its voters nor to its result. Its child does.
                 if self.chain.is_epoch_end(certified.header):
                     self.headers.fetch_header(node, height + 1)
+                self.state.save_trusted_header(height, block_hash)
 
-        self._collect_answers(READ, 1, fetch_block)
+        self._collect_answers(READ, 1, fetch_block, deadline - time.monotonic())
         self.chain.committed_height = max(self.chain.committed_height, height)

@@ -1,6 +1,7 @@
 """Shares a verified chain with other processes, in the format of the Rust client (K1 and K2 of spec/client.md)."""
 
 import os
+import random
 import threading
 import time
 from collections.abc import Iterator
@@ -11,13 +12,14 @@ import msgspec
 
 from .chain import VerifiedChain
 from .errors import ConflictError, StateError, VerificationError
-from .files import create_directory, lock_file, replace_file, sync_directory
-from .schema import U63, CertifiedHeader, Hex32, Transition, decode_json
+from .files import create_directory, replace_file, replace_files_if, sync_directory, try_shared_lock
+from .schema import U63, CertifiedHeader, Hex32, Transition, Value, decode_json
 
 STATE_VERSION = 1
 MAX_SUMMARY_SIZE = 1024
 # How soon a running client notices a conflict that another process has saved.
 CONFLICT_SCAN_INTERVAL_S = 1.0
+MAX_WRITE_RETRY_DELAY_S = 0.01
 
 
 class Versioned(msgspec.Struct):
@@ -36,6 +38,12 @@ class SavedConflict(Versioned):
     certified_headers: tuple[CertifiedHeader, CertifiedHeader]
 
 
+class TrustedRecord(Versioned):
+    """Shows that a trusted header was verified in the history whose last transition up to it has this value (K6)."""
+
+    transition: Value | None
+
+
 NO_HEAD = HeadSummary(STATE_VERSION, 0, "", 0)
 
 
@@ -46,7 +54,8 @@ def get_default_directory() -> Path:
 
 
 class ChainState:
-    def __init__(self, chain: VerifiedChain, root_directory: str | Path | None) -> None:
+    def __init__(self, chain: VerifiedChain, root_directory: str | Path | None, timeout_s: float) -> None:
+        self._timeout_s = timeout_s
         self.directory = Path(root_directory or get_default_directory()).absolute() / chain.chain_id.hex()
         self._chain, self._head_path = chain, self.directory / "head.jsonl"
         # The head file as this process last loaded or wrote it.
@@ -98,7 +107,7 @@ class ChainState:
                 self._next_scan_time = now + CONFLICT_SCAN_INTERVAL_S
             # This process's own head needs no import, and so no wait for the sync that may be in progress.
             if self._read_summary() not in (self._stored, self._exported):
-                with self._lock, lock_file(self.directory / "lock"):
+                with self._lock:
                     self._import_files()
 
     def save_head(self, height: int | None = None) -> None:
@@ -109,11 +118,41 @@ class ChainState:
         height = self._chain.head.height if height is None else height
         if height <= self._stored.height and self._conflict is None:
             return
-        with self._convert_errors(), self._lock:
-            if height > self._stored.height:
-                with lock_file(self.directory / "lock"):
+        deadline, lock_path = time.monotonic() + self._timeout_s, self.directory / "lock"
+        while True:
+            with self._convert_errors(), self._lock:
+                if height <= self._stored.height:
+                    return
+                # Only earlier releases take the exclusive lock, and they write without `replace_files_if`.
+                with try_shared_lock(lock_path) as is_locked:
                     self._import_files()
-                    self._export_files()
+                    if height <= self._stored.height or (is_locked and self._export_files()):
+                        return
+            if time.monotonic() >= deadline:
+                raise StateError(f"cannot save the head within {self._timeout_s} s: another process holds {lock_path}")
+            time.sleep(random.uniform(0, MAX_WRITE_RETRY_DELAY_S))
+
+    def has_trusted_header(self, height: int, block_hash: bytes) -> bool:
+        """Whether a client has verified that the history of the stored head contains this header."""
+        with suppress(OSError, VerificationError):
+            record = decode_json(self._get_trusted_path(height, block_hash).read_bytes(), TrustedRecord)
+            return height <= self._stored.height and record == self._build_trusted_record(height)
+        return False
+
+    def save_trusted_header(self, height: int, block_hash: bytes) -> None:
+        if not self.has_trusted_header(height, block_hash):
+            data = msgspec.json.encode(self._build_trusted_record(height))
+            with self._convert_errors():
+                replace_file(self._get_trusted_path(height, block_hash), data)
+
+    def _get_trusted_path(self, height: int, block_hash: bytes) -> Path:
+        return self.directory / f"trusted-{height}-{block_hash.hex()}.json"
+
+    def _build_trusted_record(self, height: int) -> TrustedRecord:
+        ends = (transition.certified for transition in reversed(self._chain.get_snapshot()[1]))
+        return TrustedRecord(
+            STATE_VERSION, next((end.certificate.value for end in ends if end.header.height <= height), None)
+        )
 
     def _load_conflict(self) -> None:
         for path in self.directory.glob("conflict-*.json"):
@@ -128,9 +167,11 @@ class ChainState:
         except FileNotFoundError:
             return NO_HEAD
         try:
-            line = os.read(descriptor, MAX_SUMMARY_SIZE).partition(b"\n")[0]
+            return self._decode_summary(os.read(descriptor, MAX_SUMMARY_SIZE).partition(b"\n")[0])
         finally:
             os.close(descriptor)
+
+    def _decode_summary(self, line: bytes) -> HeadSummary:
         if (version := decode_json(line, Versioned).version) != STATE_VERSION:
             raise StateError(f"{self._head_path} has version {version}, expected {STATE_VERSION}")
         return decode_json(line, HeadSummary)
@@ -138,12 +179,15 @@ class ChainState:
     def _import_files(self) -> None:
         summary = self._read_summary()
         if summary not in (self._stored, NO_HEAD):
+            # Another process may have replaced the file since, so both lines come from one read.
+            line, _, head_data = self._head_path.read_bytes().partition(b"\n")
+            summary = self._decode_summary(line)
             # The writer may have been killed between its rename and its directory sync.
             sync_directory(self.directory)
             for epoch in range(self._stored.transition_count + 1, summary.transition_count + 1):
                 data = (self.directory / f"transition-{epoch}.json").read_bytes()
                 self._chain.append_verified_transition(decode_json(data, Transition))
-            head = decode_json(self._head_path.read_bytes().partition(b"\n")[2], CertifiedHeader)
+            head = decode_json(head_data, CertifiedHeader)
             header = self._chain.verify_header(head.header, head.certificate)
             if (header.height, header.block_hash) != (summary.height, bytes.fromhex(summary.block_hash)):
                 raise VerificationError("the summary line does not describe the header")
@@ -152,15 +196,20 @@ class ChainState:
             self._chain.committed_height = max(self._chain.committed_height, header.height)
         self._stored = summary
 
-    def _export_files(self) -> None:
+    def _export_files(self) -> bool:
+        """Return False if another process wrote concurrently."""
         head, transitions = self._chain.get_snapshot()
         if head is None or head.header.height <= self._stored.height:
-            return
-        # The head file is the commit record, so the transitions that it counts are written first.
-        for transition in transitions[self._stored.transition_count :]:
-            path = self.directory / f"transition-{transition.membership.epoch}.json"
-            replace_file(path, msgspec.json.encode(transition))
+            return True
+        files = {
+            f"transition-{transition.membership.epoch}.json": msgspec.json.encode(transition)
+            for transition in transitions[self._stored.transition_count :]
+        }
         summary = HeadSummary(STATE_VERSION, head.header.height, head.header.compute_hash().hex(), len(transitions))
         self._exported = summary
-        replace_file(self._head_path, msgspec.json.Encoder().encode_lines([summary, head]))
+        # The head file is the commit record, so the transitions that it counts are written first.
+        files[self._head_path.name] = msgspec.json.Encoder().encode_lines([summary, head])
+        if not replace_files_if(self.directory, files, lambda: self._read_summary() == self._stored):
+            return False
         self._stored = summary
+        return True

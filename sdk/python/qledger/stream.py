@@ -1,7 +1,6 @@
 """The stream of finalized receipts, proved block by block and resumed at another node after any failure."""
 
 from collections.abc import Generator
-from itertools import count
 from typing import NamedTuple
 
 from .reader import Reader
@@ -25,7 +24,7 @@ def iterate_receipts(
     reader: Reader, accounts: frozenset[int], cursor: Cursor
 ) -> Generator[Receipt | BlockEnd, None, None]:
     """Only a block's whole list proves that it has no further receipt of an account: a rejection changes no state."""
-    for height in count(cursor.height):
-        receipts = reader.get_block_receipts(height).select_receipts(accounts)
+    for height, block in reader.iterate_blocks(cursor.height, None):
+        receipts = block.select_receipts(accounts)
         yield from (receipt for receipt in receipts if (height, receipt.index) >= cursor)
         yield BlockEnd(height)

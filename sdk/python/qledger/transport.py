@@ -74,16 +74,24 @@ class Node:
     def check_call_is_open(self) -> None:
         if self.http.is_closed or (self.call_ended and self.call_ended.is_set()):
             raise TransportError("the call has ended, or the client is closed")
+        if time.monotonic() >= self.deadline:
+            raise TransportError("the timeout has passed")
 
     def fetch_bytes(
         self, path: str, query: Query, body: bytes | None = None, content_type: str = "application/octet-stream"
     ) -> bytes:
         self.check_call_is_open()
-        if (timeout_s := min(self.deadline - time.monotonic(), self.request_timeout_s)) <= 0:
-            raise TransportError("the timeout passed before the request")
         query = {"min_height": self.min_height, **query} if self.min_height or self.is_local else query
         target = f"/v1/{path}?{urlencode(query)}".removesuffix("?")
-        http_status, data = self.http.send_request(self.url, target, body, content_type, timeout_s)
+        http_status, data = self.http.send_request(
+            self.url,
+            target,
+            body,
+            content_type,
+            self.request_timeout_s,
+            deadline=self.deadline,
+            call_ended=self.call_ended,
+        )
         if http_status != 200:
             raise parse_api_error(http_status, data)
         self.check_call_is_open()
@@ -111,14 +119,15 @@ def is_loopback(host: str) -> bool:
 
 
 def normalize_url(text: str, has_token: bool) -> str:
+    # Checked first, because the other errors quote the URL.
+    if re.search("[@?#]", text):
+        raise ValueError("a node URL has a user name, password, query or fragment; give `token` instead")
     try:
         url = urlsplit(text)
         host, port = (url.hostname or "").encode("idna").decode(), url.port
     except ValueError as error:
         raise ValueError(f"node URL {text!r} is invalid: {error}") from error
-    if "@" in url.netloc:
-        raise ValueError(f"the node URL for {host!r} has a user name or password; give `token` instead")
-    if url.scheme not in DEFAULT_PORTS or not re.fullmatch(r"[\w.:%-]+", host) or url.query or url.fragment:
+    if url.scheme not in DEFAULT_PORTS or not re.fullmatch(r"[\w.:%-]+", host):
         raise ValueError(f"node URL is {text!r}, expected http://HOST:PORT or https://HOST:PORT")
     if has_token and url.scheme == "http" and not is_loopback(host):
         raise ValueError(f"node URL {text!r} would send the token unencrypted; use https")
@@ -130,5 +139,5 @@ def normalize_url(text: str, has_token: bool) -> str:
 def normalize_urls(urls: Sequence[str], has_token: bool) -> list[str]:
     """Also remove repeated URLs, which must not count as further nodes."""
     if isinstance(urls, str) or not urls:
-        raise ValueError(f"urls is {urls!r}, expected a non-empty list of node URLs")
+        raise ValueError("urls is empty or a string, expected a non-empty list of node URLs")
     return list(dict.fromkeys(normalize_url(url, has_token) for url in urls))

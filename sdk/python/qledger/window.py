@@ -89,13 +89,15 @@ class PaymentWindow:
 
     def _fetch_samples(self, batch: list[Waiter[tuple[int, float]]]) -> None:
         """A failure leaves an earlier sample in use, which is safe."""
-        next_fetch_ms = 0.0
+        # A header of retired keys may need a long hash chain.
+        has_retired_keys, next_fetch_ms = self._chain.get_first_trusted_height() > 1, 0.0
+        timeout_s = max(DOWNLOAD.hedge_delay_s, self._session.timeout_s if has_retired_keys else 0)
         for waiter in sorted(batch, key=lambda waiter: waiter.item):
             time_ms, max_age_ms = waiter.item
             if time_ms >= next_fetch_ms and time_ms - self._find_sample(time_ms)[0] > max_age_ms:
                 next_fetch_ms, attempt = time_ms + max_age_ms, partial(self._fetch_header, time_ms)
                 with suppress(ApiError, UnavailableError):
-                    self._insert_sample(self._session.run_call(READ, attempt, max_timeout_s=DOWNLOAD.hedge_delay_s))
+                    self._insert_sample(self._session.run_call(READ, attempt, max_timeout_s=timeout_s))
             waiter.resume_call()
 
     def _fetch_header(self, time_ms: int, node: Node) -> VerifiedHeader:

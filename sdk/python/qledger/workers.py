@@ -7,6 +7,7 @@ from collections import deque
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future
 from contextlib import suppress
+from functools import partial
 from typing import TypeVar
 
 IDLE_TIMEOUT_S = 10.0
@@ -17,22 +18,37 @@ R = TypeVar("R")
 TaskQueue = queue.SimpleQueue[Callable[[], None]]
 
 
+def complete_future(future: Future[R], task: Callable[[], R]) -> None:
+    try:
+        future.set_result(task())
+    except Exception as error:
+        future.set_exception(error)
+
+
 class WorkerPool:
     def __init__(self) -> None:
         # The task queue of each idle thread. Its operations are atomic, so no caller blocks on a lock.
         self._idle_queues: deque[TaskQueue] = deque()
         self._process_id = os.getpid()
 
-    def start_task(self, task: Callable[[], None]) -> None:
-        """Run `task` at once, in a new thread if none is idle."""
+    def check_process(self) -> None:
         if os.getpid() != self._process_id:
             raise RuntimeError("this iterator or reader was created before fork; get a new one from the Client")
+
+    def start_task(self, task: Callable[[], None]) -> None:
+        """Run `task` at once, in a new thread if none is idle."""
+        self.check_process()
         try:
             self._idle_queues.pop().put(task)
         except IndexError:
             tasks = TaskQueue()
             tasks.put(task)
             threading.Thread(target=self._run_tasks, args=(tasks,), daemon=True).start()
+
+    def submit_task(self, task: Callable[[], R]) -> Future[R]:
+        future = Future[R]()
+        self.start_task(partial(complete_future, future, task))
+        return future
 
     def map_concurrently(self, function: Callable[[T], R], items: Sequence[T]) -> list[R]:
         """Run up to MAX_CONCURRENT_ITEMS calls at once. After an exception, no further call starts."""
@@ -45,10 +61,7 @@ class WorkerPool:
             with suppress(IndexError):
                 while True:
                     item, future = pending.popleft()
-                    try:
-                        future.set_result(function(item))
-                    except Exception as error:
-                        future.set_exception(error)
+                    complete_future(future, partial(function, item))
 
         try:
             for _ in range(min(len(items), MAX_CONCURRENT_ITEMS)):

@@ -4,6 +4,7 @@ import socket
 import ssl
 import subprocess
 import threading
+import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -59,8 +60,9 @@ def test_tls_is_verified_and_a_closed_connection_is_replaced(tmp_path: Path) -> 
         (RESPONSE[:-1], "IncompleteRead"),
         (b"HTTP/1.1 500 Error\r\n\r\n" + bytes(MAX_ERROR_BYTES + 1), "exceeds"),
         (b"\x1b[2Ksettled\r\n", r"BadStatusLine:  \[2Ksettled"),
+        (b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n-ffffffffffffffffff\r\n", "OverflowError"),
     ],
-    ids=["truncated", "oversized", "control characters"],
+    ids=["truncated", "oversized", "control characters", "bug 513"],
 )
 def test_malformed_response_is_a_transport_error(response: bytes, message: str) -> None:
     with serve_response(response) as (url, _), pytest.raises(TransportError, match=message):
@@ -81,3 +83,46 @@ def test_urls_are_normalized_or_refused() -> None:
     for url in ("node.invalid:1", "http://", "http://a b", "http://a.invalid:x", "http://u:p@a.invalid"):
         with pytest.raises(ValueError, match="node URL"):
             normalize_url(url, False)
+
+
+@pytest.mark.parametrize(
+    "url", ["http://u:secret@a.invalid:x", "ftp://a.invalid?secret", "http://u:1/secret@a.invalid"]
+)
+def test_bug_825_error_does_not_quote_a_password(url: str) -> None:
+    with pytest.raises(ValueError, match="node URL") as raised:
+        normalize_url(url, False)
+    assert "secret" not in str(raised.value)
+
+
+@contextmanager
+def serve_slowly(prefix: bytes, part: bytes, part_count: int) -> Iterator[str]:
+    """Send `prefix`, and then `part` every 0.1 s."""
+
+    def send_parts() -> None:
+        with suppress(OSError), listener.accept()[0] as connection:
+            connection.recv(4096)
+            connection.sendall(prefix)
+            for _ in range(part_count):
+                time.sleep(0.1)
+                connection.sendall(part)
+
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        threading.Thread(target=send_parts, daemon=True).start()
+        yield f"http://127.0.0.1:{listener.getsockname()[1]}"
+
+
+def test_bug_512_request_ends_with_its_call() -> None:
+    call_ended = threading.Event()
+    call_ended.set()
+    with serve_slowly(b"", b"", 300) as url, pytest.raises(TransportError, match="the call has ended"):
+        HttpClient([url], None, None).send_request(url, "/", None, "", 20, call_ended=call_ended)
+
+
+def test_bug_514_timeout_bounds_a_slow_header() -> None:
+    with serve_slowly(b"HTTP/1.1 200 OK\r\nA: ", b"a", 300) as url, pytest.raises(TransportError, match="timed out"):
+        HttpClient([url], None, None).send_request(url, "/", None, "", 1)
+
+
+def test_bug_814_download_that_keeps_arriving_outlasts_the_request_timeout() -> None:
+    with serve_slowly(b"HTTP/1.0 200 OK\r\n\r\n", bytes(1 << 17), 40) as url:
+        assert HttpClient([url], None, None).send_request(url, "/", None, "", 3) == (200, bytes(40 << 17))

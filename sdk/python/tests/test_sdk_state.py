@@ -4,16 +4,17 @@ import fcntl
 import json
 import multiprocessing
 import os
+import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
 import msgspec
 import pytest
-from mock_network import SHORT_TIMEOUT_S, MockChain, Network
+from mock_network import SHORT_TIMEOUT_S, HttpResponse, MockChain, Network, Request
 
-from qledger import BlockEnd, ConflictError, Cursor, Settled, StateError, UnavailableError, WrongChainError
-from qledger.files import lock_file
+from qledger import ApiError, BlockEnd, ConflictError, Cursor, Settled, StateError, UnavailableError, WrongChainError
+from qledger.files import replace_files_if, try_shared_lock
 
 
 def append_blocks(chain: MockChain, block_count: int) -> MockChain:
@@ -144,7 +145,8 @@ def test_forked_child_does_not_keep_the_state_lock(tmp_path: Path) -> None:
     context = multiprocessing.get_context("fork")
     release = context.Event()
     child = context.Process(target=release.wait, daemon=True)
-    with lock_file(tmp_path / "lock"):
+    with try_shared_lock(tmp_path / "lock") as is_locked:
+        assert is_locked
         child.start()
     with (tmp_path / "lock").open() as file:
         try:
@@ -167,3 +169,94 @@ def test_stream_from_before_fork_fails_at_once(network: Network) -> None:
     child.start()
     child.join()
     assert child.exitcode == 0
+
+
+def test_bug_511_suspended_writer_neither_blocks_nor_overwrites_a_later_one(tmp_path: Path) -> None:
+    check_count = 0
+
+    def write_after_last_check() -> bool:
+        nonlocal check_count
+        if (check_count := check_count + 1) == 2:
+            assert replace_files_if(tmp_path, {"head.jsonl": b"later"}, lambda: True)
+        return True
+
+    assert not replace_files_if(tmp_path, {"head.jsonl": b"earlier"}, write_after_last_check)
+    assert (tmp_path / "head.jsonl").read_bytes() == b"later"
+
+
+def test_bug_511_only_the_lock_of_an_earlier_release_fails_a_call(network: Network) -> None:
+    client = network.create_client(append_blocks(network.chain, 1).handle_request, timeout_s=3)
+    with get_head_path(network).with_name("lock").open("a+b") as file:
+        fcntl.flock(file, fcntl.LOCK_SH)
+        assert client.get_account(0).height == 1
+        fcntl.flock(file, fcntl.LOCK_EX)
+        network.chain.append_block()
+        with pytest.raises(StateError, match="another process holds .*lock"):
+            client.get_account(0)
+
+
+def test_bug_517_new_headers_do_not_evict_the_hash_chain(network: Network, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("qledger.chain.MAX_CACHED_HEADERS", 8)
+    append_blocks(network.chain, 40).rotate_keys()
+    client = network.create_client(append_blocks(network.chain, 20).handle_request, timeout_s=10)
+    for first_height in (42, 1, 1):
+        events = client.stream_receipts(cursor=Cursor(first_height))
+        assert [next(events) for _ in range(20)][-1] == BlockEnd(first_height + 19)
+        network.chain.append_block()
+        client.get_latest_header()
+        network.nodes[0].requests.clear()
+    assert next(client.stream_receipts(cursor=Cursor(1))) == BlockEnd(1)
+    assert "blocks/30" not in [request.path for request in network.nodes[0].requests]
+
+
+@pytest.mark.parametrize("has_rotation", [True, False], ids=["bug 518", "bug 821"])
+def test_headers_are_requested_concurrently(network: Network, has_rotation: bool) -> None:
+    append_blocks(network.chain, 20)
+    if has_rotation:
+        network.chain.rotate_keys()
+    append_blocks(network.chain, 3)
+    barrier = threading.Barrier(8)
+
+    def wait_for_other_requests(request: Request) -> object:
+        if request.path in [f"blocks/{height}" for height in range(2, 10)] and not barrier.broken:
+            barrier.wait(5)
+            has_concurrent_requests.set()
+        return network.honest_handler(request)
+
+    has_concurrent_requests = threading.Event()
+    client = network.create_client(wait_for_other_requests)
+    if has_rotation:
+        assert client._components.reader.get_block_receipts(1).receipt_count == 0
+    else:
+        assert next(client.stream_receipts(cursor=Cursor(1))) == BlockEnd(1)
+    assert has_concurrent_requests.is_set()
+
+
+def test_bug_519_hash_chain_replaces_a_missing_witness(network: Network, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("qledger.headers.MAX_REQUIRED_LINK_LENGTH", 4)
+    append_blocks(network.chain, 10).rotate_keys()
+    client = network.create_client(append_blocks(network.chain, 2).handle_request, lambda _: HttpResponse(502, b""))
+    assert next(client.stream_receipts(cursor=Cursor(1))) == BlockEnd(1)
+
+
+def test_bug_521_pruned_trusted_header_needs_the_history_that_verified_it(network: Network) -> None:
+    network.chain.rotate_keys()
+    trusted_header = f"2:{network.chain.append_block().header.compute_hash().hex()}"
+    append_blocks(network.chain, 3)
+    pruned = HttpResponse(410, b'{"error": {"code": "history_unavailable", "message": "pruned"}}')
+
+    def read_account(chain: MockChain) -> int:
+        def handle_request(request: Request) -> object:
+            return pruned if request.path == "blocks/2" else chain.handle_request(request)
+
+        return network.create_client(handle_request, trusted_header=trusted_header).get_account(0).height
+
+    with pytest.raises(ApiError, match="trusted_header"):
+        read_account(network.chain)
+    network.create_client(network.honest_handler, trusted_header=trusted_header).get_account(0)
+    assert read_account(network.chain) == 5
+    get_head_path(network).unlink()
+    forged_chain = append_blocks(MockChain(), 9)
+    network.create_client(forged_chain.handle_request).get_account(0)
+    with pytest.raises(ApiError, match="trusted_header"):
+        read_account(forged_chain)

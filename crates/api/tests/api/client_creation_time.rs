@@ -1,9 +1,12 @@
 //! The height that a client derives from an order's creation time (K16).
 
-use qledger_client::Payment;
+use std::sync::Arc;
+use std::time::Duration;
+
+use qledger_client::{Payment, TransactionOutcome};
 use qledger_types::{Action, Reference, Rules};
 
-use crate::fixture::{LONG_WAIT, TestNode};
+use crate::fixture::{LONG_WAIT, TestNode, derive_key};
 use crate::lying_node::{replace_field, start_lying_node};
 
 #[tokio::test]
@@ -31,4 +34,18 @@ async fn bound_is_a_verified_header_from_60_seconds_before_the_creation_time() {
         let result = client.resolve_creation_times(&mut payments).await;
         assert_eq!((result.is_ok(), payments[0].unused_through), (expected.is_some(), expected), "time_ms {time_ms}");
     }
+}
+
+#[tokio::test]
+async fn bug_834_future_creation_time_fails_only_its_own_payment() {
+    let node = TestNode::with_rules(Rules::default());
+    let client = node.build_client(&[&node.serve_api().await], Duration::from_secs(3));
+    let payments = [(1, 0), (2, u64::MAX)].map(|(number, time_ms)| Payment {
+        created_at_ms: Some(time_ms),
+        ..Payment::new(1, Reference([number; 16]), Action::Transfer { to: 2, amount: 5 })
+    });
+    // No block is finalized, so the valid payment is submitted and times out.
+    let outcomes = client.send_payments(&payments, &|id| Arc::new(derive_key(id))).await;
+    let has_reason = |index: usize, text| matches!(&outcomes[index], TransactionOutcome::Unknown { reason } if reason.contains(text));
+    assert!(has_reason(0, "no node gave a valid answer") && has_reason(1, "in the future"), "{outcomes:?}");
 }

@@ -71,3 +71,24 @@ async fn forged_block_inside_a_retired_epoch_is_a_conflict() {
         assert_eq!(header.block_hash, expected_hash);
     }
 }
+
+#[tokio::test]
+async fn bug_517_new_headers_do_not_evict_the_hash_chain() {
+    let node = start_rotated_node(100).await;
+    node.finalize_empty_blocks(4200).await;
+    let client = node.build_client(&[&node.serve_api().await], LONG_WAIT);
+    // Each header is verified by its child, which saves the signature checks.
+    for height in (103..=4303).rev() {
+        client.get_header(height).await.unwrap();
+    }
+    let read_later_headers = async {
+        for height in (103..=4303).rev().cycle() {
+            client.get_header(height).await.unwrap();
+            tokio::task::yield_now().await;
+        }
+    };
+    tokio::select! {
+        header = client.get_header(1) => assert_eq!(header.unwrap().height, 1),
+        () = read_later_headers => unreachable!(),
+    }
+}

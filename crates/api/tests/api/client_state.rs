@@ -110,3 +110,17 @@ async fn damaged_or_unwritable_state_is_an_error() {
     let error = client.get_account(1).await.unwrap_err();
     assert!(error.to_string().contains("cannot use the client state"), "{error}");
 }
+
+#[tokio::test]
+async fn bug_511_only_the_lock_of_an_earlier_release_fails_a_call() {
+    let (node, directory) = (TestNode::new(), TempDir::new().unwrap());
+    let client = open_client(&node, &[&node.serve_api().await], &directory, Duration::from_secs(5)).unwrap();
+    let lock = std::fs::File::create(client.get_state_directory().unwrap().join("lock")).unwrap();
+    node.finalize_empty_blocks(1).await;
+    lock.lock_shared().unwrap();
+    assert_eq!(client.get_account(1).await.unwrap().height, 1);
+    lock.lock().unwrap();
+    node.finalize_empty_blocks(1).await;
+    let error = client.get_account(1).await.unwrap_err();
+    assert!(error.to_string().contains("another process holds `lock`"), "{error}");
+}

@@ -5,6 +5,7 @@ mod client_creation_time;
 mod client_failover;
 mod client_former_keys;
 mod client_state;
+mod client_timeouts;
 mod fairness;
 mod fixture;
 mod halt;

@@ -15,6 +15,8 @@ use crate::{ClientError, RawClient};
 
 pub(super) const MAX_FANOUT: usize = 16;
 const HEDGE_CHECK_INTERVAL: Duration = Duration::from_millis(25);
+/// A download from a node that sends this fast is limited by the link, which a further copy would share.
+const DOWNLOAD_BYTES_PER_SECOND: f64 = (128 << 10) as f64;
 /// How many errors a timeout's message lists.
 const MAX_REPORTED_ERRORS: usize = 5;
 
@@ -32,6 +34,8 @@ pub(crate) enum Fanout {
 struct Attempt {
     node_index: usize,
     start: Instant,
+    /// The bytes that the node had sent at `start`.
+    start_byte_count: u64,
     state: AttemptState,
 }
 
@@ -48,6 +52,7 @@ enum AttemptState {
 struct Call<'a> {
     node_set: &'a NodeSet,
     kind: RequestKind,
+    start: Instant,
     first_index: usize,
     /// Asked first while it is healthy, even if another node is nearer.
     pinned_index: Option<usize>,
@@ -117,6 +122,7 @@ impl<'a> Call<'a> {
         Self {
             node_set,
             kind,
+            start: Instant::now(),
             first_index,
             expected_count,
             target_count,
@@ -133,7 +139,7 @@ impl<'a> Call<'a> {
         mut self,
         attempt: impl Fn(usize) -> F,
     ) -> Result<Vec<(usize, T)>, ClientError> {
-        let (node_set, deadline) = (self.node_set, Instant::now() + self.node_set.options.timeout);
+        let (node_set, deadline) = (self.node_set, self.start + self.node_set.options.timeout);
         let (mut requests, mut probes, mut answers) = (FuturesUnordered::new(), FuturesUnordered::new(), Vec::new());
         loop {
             let mut wake_time = deadline.min(self.check_time);
@@ -151,6 +157,7 @@ impl<'a> Call<'a> {
                 self.attempts.push(Attempt {
                     node_index: index,
                     start: Instant::now(),
+                    start_byte_count: node_set.get_node(index).count_received_bytes(),
                     state: AttemptState::Open(handle),
                 });
             }
@@ -164,7 +171,10 @@ impl<'a> Call<'a> {
                     }
                     Err(error) => self.record_failure(index, error)?,
                 },
-                Some(probed) = probes.next() => self.target_count += usize::from(probed.is_ok()),
+                Some(probed) = probes.next() => {
+                    // A download that fills the link delays the probes.
+                    self.target_count += usize::from(probed.is_ok() && !self.is_downloading());
+                }
                 () = sleep_until(wake_time.min(end_time)) => self.hedge_if_late(requests.len(), answers.len()),
             }
             if answers.len() >= self.expected_count || Instant::now() >= end_time {
@@ -250,6 +260,19 @@ impl<'a> Call<'a> {
         if permanent_count == self.node_set.count_nodes() { Err(error) } else { Ok(()) }
     }
 
+    /// False after half of the timeout, because a faulty node can send useless bytes.
+    fn is_downloading(&self) -> bool {
+        let is_receiving = |attempt: &Attempt| {
+            let byte_count =
+                self.node_set.get_node(attempt.node_index).count_received_bytes() - attempt.start_byte_count;
+            byte_count as f64 > DOWNLOAD_BYTES_PER_SECOND * attempt.start.elapsed().as_secs_f64()
+        };
+        self.kind == RequestKind::Download
+            && self.expected_count == 1
+            && self.start.elapsed() < self.node_set.options.timeout / 2
+            && self.list_open().any(is_receiving)
+    }
+
     fn hedge_if_late(&mut self, open_count: usize, answer_count: usize) {
         let (node_set, now) = (self.node_set, Instant::now());
         self.check_time = now + HEDGE_CHECK_INTERVAL;
@@ -257,6 +280,7 @@ impl<'a> Call<'a> {
         let is_late = now >= start + node_set.get_hedge_delay(self.kind, self.hedge_count);
         if (is_late || node_set.get_health(node_index) != NodeHealth::Healthy)
             && answer_count < 2
+            && !self.is_downloading()
             && open_count + answer_count >= self.target_count
             && let Some((next_index, _)) = self.select_node(answer_count > 0)
             && (is_late || node_set.allows_early_hedge(self.kind, self.hedge_count, node_index, next_index))

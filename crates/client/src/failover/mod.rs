@@ -8,6 +8,7 @@ mod ranking;
 mod unavailable_file;
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
@@ -30,6 +31,9 @@ pub const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 pub(crate) const MAX_INTERACTIVE_TRANSACTIONS: usize = 500;
 /// Enough for a few calls whose node has lost them, and negligible beside the backlog of a halt.
 const HALT_HEDGES_PER_SECOND: f64 = 8.0;
+/// Over HTTP/1.1, for all nodes together. A process usually has 1,024 file descriptors.
+const MAX_OPEN_READS: usize = 256;
+const OPEN_READS_PER_NODE: RangeInclusive<usize> = 16..=64;
 const READ_HEDGES_PER_SECOND: f64 = 64.0;
 const TRANSACTION_HEDGES_PER_SECOND: f64 = 4096.0;
 
@@ -89,13 +93,17 @@ impl NodeSet {
             urls.iter().map(|url| RawClient::new(url, &options.connection)).collect::<Result<_, _>>()?;
         // A repeated URL, in any spelling of its scheme, host or default port, must not count as a second node.
         let mut distinct_urls = BTreeSet::new();
-        clients.retain(|client| distinct_urls.insert(reqwest::Url::parse(client.get_url()).ok()));
+        clients.retain(|client| distinct_urls.insert(client.get_url().to_owned()));
         if clients.is_empty() {
             return Err(ClientError::Config("at least one node URL is required".into()));
         }
         let unavailable_file = options.state.create_directory(chain_id)?.as_deref().map(UnavailableFile::new);
         let expiries = unavailable_file.as_ref().map(UnavailableFile::read_expiries).unwrap_or_default();
-        let build_node = |client: RawClient| Node::new(expiries.get(client.get_url()).copied().unwrap_or(0), client);
+        let max_open_reads =
+            (MAX_OPEN_READS / clients.len()).clamp(*OPEN_READS_PER_NODE.start(), *OPEN_READS_PER_NODE.end());
+        let build_node = |client: RawClient| {
+            Node::new(expiries.get(client.get_url()).copied().unwrap_or(0), client.with_read_limit(max_open_reads))
+        };
         Ok(Self {
             nodes: clients.into_iter().map(build_node).collect(),
             options,

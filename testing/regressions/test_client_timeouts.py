@@ -1,0 +1,154 @@
+"""Every member command and SDK call ends near its timeout, with a documented outcome, whatever its only node does.
+
+crates/api/tests/api/client_timeouts.rs covers the Rust library, and the test of bug 520 a name server that is silent.
+"""
+
+import socket
+import threading
+import time
+import uuid
+from concurrent.futures import wait
+
+import pytest
+
+from cluster import Cluster, finish_command
+from cluster_clients import create_client, format_current_time, open_account
+from isolation import start_call
+from polling import SETUP_TIMEOUT_S
+from proxies import start_http_proxy
+from qledger import Cursor, Group, Hold, Leg, MemberSnapshot, OutcomeUnknown, Payment, Transfer, UnavailableError
+
+TIMEOUT_S = 1
+# Below the default timeout of one request, which must not be what ends a call.
+MAX_DURATION_S = 9
+# A label of over 63 bytes fails in the resolver library, without a query.
+UNRESOLVABLE_URL = f"http://{'a' * 64}.invalid"
+MALFORMED_RESPONSES = [
+    b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n-ffffffffffffffffff\r\n",
+    b"HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\n{}",
+    b"\xff\x00\r\n",
+]
+
+
+def generate_response(fault, request_count, has_ended):
+    if fault == "malformed":
+        yield MALFORMED_RESPONSES[request_count % len(MALFORMED_RESPONSES)]
+        return
+    yield {
+        "silent": b"",
+        "slow header": b"HTTP/1.1 200 OK\r\nX-Padding: ",
+        "slow body": b"HTTP/1.1 200 OK\r\nContent-Length: 100000\r\n\r\n",
+    }[fault]
+    while not has_ended.wait(0.1):
+        yield b"" if fault == "silent" else b" "
+
+
+@pytest.fixture(scope="module")
+def network():
+    with Cluster() as cluster:
+        cluster.start_network()
+        cluster.record_change("membership propose member bank --account=10")
+        sender = open_account(cluster)
+        receipt = create_client(cluster).send_payment(sender.key, sender.create_payment(Hold(1, 5))).receipt
+        yield cluster, sender, receipt
+
+
+@pytest.fixture(params=["silent", "slow header", "slow body", "malformed", "silent after the survey", "unresolvable"])
+def url(request, network):
+    has_ended, paths = threading.Event(), []
+
+    def handle_request(path, body, forward):
+        paths.append(path)
+        if request.param.endswith("survey") and path.startswith(("/v1/blocks/latest", "/v1/status")):
+            return forward(0)
+        return generate_response(request.param.removesuffix(" after the survey"), len(paths), has_ended)
+
+    yield UNRESOLVABLE_URL if request.param == "unresolvable" else start_http_proxy(network[0], handle_request)
+    has_ended.set()
+
+
+def test_every_command_ends_near_its_timeout(network, url):
+    cluster, sender, receipt = network
+    reference, key = uuid.uuid4(), sender.key.public_key.hex()
+    order, rows_name = f"--reference={reference} --created-at={format_current_time()}", f"{reference}.csv"
+    (cluster.directory / rows_name).write_text("from,to,amount\n1,2,5\n")
+    sending_lines = [
+        f"transfer --from=1 --to=2 --amount=5 {order}",
+        f"transfer --from=1 --to=2 --amount=5 --reference={reference}",
+        f"pay {rows_name} --batch-id={reference} --total=5",
+        f"payment --from=1 {order}",
+        f"cancel --from=1 {order}",
+        f"hold create --from=1 --to=2 --amount=5 {order}",
+        f"hold post {reference} --from=1 --amount=5",
+        f"hold void {reference} --from=1",
+        f"group send {rows_name} --total=5 {order}",
+        f"group prepare {rows_name} --total=5 --reference={reference} --output={reference}.json",
+        f"fund 2 --from=1 --amount=5 {order}",
+        f"defund 2 --from=1 --amount=5 {order}",
+        f"account open --from=1 --amount=5 --new-key={key} {order}",
+        f"account rotate-key 1 --new-key={key} {order}",
+        f"account join 1 --member=1 {order}",
+        f"account freeze 2 --from=10 {order}",
+        f"account unfreeze 2 --from=10 {order}",
+        f"account replace-key 2 --from=10 --new-key={key} {order}",
+        f"receipt {receipt.id.hex()}",
+    ]
+    reading_lines = ["balance 1", "statement 1", "header 1", "cutoff height --at=2020-01-01T00:00:00Z"]
+    reading_lines += [f"cutoff {name} --at=1" for name in ("balance 1", "supply", "balances 1", "holds 1")]
+    reading_lines += ["cutoff statement 1 --after=1"]
+
+    def run_command(line):
+        start_time = time.monotonic()
+        result = finish_command(cluster.start_command(f"{line} --timeout={TIMEOUT_S}", nodes=[url], machine=reference))
+        return result.returncode, time.monotonic() - start_time, result.stderr
+
+    for lines, expected_status in [(sending_lines, 3), (reading_lines, 1)]:
+        for line, call in [(line, start_call(run_command, line)) for line in lines]:
+            status, duration_s, message = call.result(SETUP_TIMEOUT_S)
+            assert (status, duration_s < MAX_DURATION_S) == (expected_status, True), (line, duration_s, message)
+
+
+def test_every_sdk_call_ends_near_its_timeout(network, url, monkeypatch):
+    cluster, sender, receipt = network
+    key, payment, has_ended = sender.key, sender.create_payment(), threading.Event()
+    if url == UNRESOLVABLE_URL:
+        url = "http://node.invalid"
+
+        def delay_lookup(*_):
+            has_ended.wait()
+            raise socket.gaierror(socket.EAI_AGAIN, "the name server is silent")
+
+        monkeypatch.setattr(socket, "getaddrinfo", delay_lookup)
+    client = create_client(cluster, [url], machine=str(uuid.uuid4()), timeout_s=TIMEOUT_S)
+    group, transaction = Group(uuid.uuid4(), [Leg(sender.id, 1, 5)]), sender.sign_transaction(receipt.height)
+    outcome_calls = [
+        lambda: client.send_payment(key, payment),
+        lambda: client.send_payment(key, Payment(sender.id, uuid.uuid4(), Transfer(1, 5))),
+        lambda: client.send_payments(key, [payment])[0],
+        lambda: client.cancel_payment(key, sender.id, uuid.uuid4()),
+        lambda: client.cancel_transaction(key, transaction),
+        lambda: client.send_group(key, group)[0],
+        lambda: client.submit_transaction(transaction),
+        lambda: client.submit_transactions([transaction])[0],
+        lambda: client.wait_for_outcome(receipt.id),
+    ]
+    raising_calls = [
+        lambda: client.get_account(1),
+        lambda: client.find_payment(sender.id, uuid.uuid4()),
+        lambda: client.get_payment_view(receipt),
+        lambda: client.get_transaction_view(receipt.id),
+        lambda: client.prepare_group(group),
+        lambda: client.sign_transaction(key, sender.id, Transfer(1, 5), reference=uuid.uuid4()),
+        lambda: next(client.iterate_statement(sender.id)),
+        lambda: next(client.stream_receipts(cursor=Cursor(1))),
+        lambda: client.cutoff.find_height(1),
+        lambda: client.cutoff.get_balance(1, 1),
+        lambda: client.cutoff.get_supply(1),
+        lambda: client.cutoff.get_member_snapshot(1, 1),
+        lambda: next(client.cutoff.iterate_member_entries(MemberSnapshot(1, 1, {}, []))),
+    ]
+    calls = list(map(start_call, outcome_calls + raising_calls))
+    wait(calls, MAX_DURATION_S)
+    results = [type(call.exception() or call.result()) if call.done() else None for call in calls]
+    has_ended.set()
+    assert results == [OutcomeUnknown] * len(outcome_calls) + [UnavailableError] * len(raising_calls)
