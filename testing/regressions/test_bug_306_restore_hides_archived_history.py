@@ -5,35 +5,15 @@ Its peers prune. Each of its answers must be a refusal or that of node 0, and at
 
 import random
 import shutil
-from collections.abc import Iterable
 from functools import partial
 
 from cluster import Cluster
 from cluster_operations import build_archive_settings, start_network_in_the_past
+from history_answers import check_answers, list_paths
 from polling import poll_until, wait_for_value
 from regression import check_regression
 
 SEED = 306
-REFUSALS = (0, 410, 503)
-
-
-def list_paths(cluster: Cluster, heights: Iterable[int], min_height: int) -> list[str]:
-    paths = []
-    for height in heights:
-        time_ms = cluster.wait_for_json(0, f"/v1/blocks/{height}")["time_ms"]
-        paths += [f"/v1/blocks/{height}/receipts?", f"/v1/blocks/{height}/transactions?"]
-        paths += [f"/v1/height?time_ms={time_ms}&", f"/v1/accounts/{height % 16}/balance?height={height}&"]
-    return [f"{path}min_height={min_height}" for path in paths]
-
-
-def check_answers(cluster: Cluster, paths: list[str]) -> bool:
-    """Remove the paths that node 3 answers, and return whether none is left."""
-    for path in list(paths):
-        actual, expected = cluster.send_request(3, path), cluster.send_request(0, path)
-        if actual.status not in REFUSALS and expected.status == 200:
-            assert actual == expected, path
-            paths.remove(path)
-    return not paths
 
 
 def is_released(cluster: Cluster, height: int) -> bool:

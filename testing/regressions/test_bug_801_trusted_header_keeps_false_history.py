@@ -1,12 +1,13 @@
-"""A node with `trusted_header` must not serve a false history that it stored earlier, also if its peers prune."""
+"""After a state sync, a node must not serve a false history that it stored earlier, also if its peers prune."""
 
 import json
+import shutil
 import time
 
 from cluster import Cluster
 from cluster_operations import add_observer, rotate_validator_key
 from polling import wait_for_value
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 OBSERVER = 4
 
@@ -47,6 +48,21 @@ def test_bug_801_trusted_header_excludes_a_stored_false_history():
     check_false_history(has_trusted_header=True)
 
 
-@mark_known_bug(801)
 def test_bug_801_state_sync_without_trusted_header_excludes_a_stored_false_history():
     check_false_history(has_trusted_header=False)
+
+
+def test_bug_801_joiner_starts_although_only_a_small_validator_has_the_blocks_of_former_keys():
+    with Cluster(interval_ms=50) as cluster:
+        cluster.configure_nodes({"storage.checkpoint_interval": 4})
+        cluster.configure_nodes({"storage.retain_heights": 128}, 0, 1)
+        cluster.start_network()
+        cluster.wait_for_height(700, 0)
+        rotate_validator_key(cluster, 0)
+        cluster.wait_for_pruning(cluster.get_height(0), 0, 1)
+        cluster.stop_processes(3)
+        shutil.rmtree(cluster.get_data_directory(3))
+        cluster.start_nodes(3)
+        cluster.wait_for_blocks(3, 1)
+        with check_regression():
+            assert cluster.wait_for_json(3, "/v1/blocks/5") == cluster.wait_for_json(2, "/v1/blocks/5")

@@ -54,7 +54,7 @@ pub struct ArchivedHistory {
     pub max_searched_volumes: AtomicUsize,
     pub(crate) searches: SearchCache,
     pub(crate) config: ArchiveConfig,
-    pub(crate) store: Store,
+    pub(crate) store: Arc<Store>,
     pub(crate) uploaded_bytes: AtomicU64,
     /// Held by the uploader for a step, so that the uploader of a replaced ledger cannot overwrite the catalog.
     pub(crate) upload_lock: Mutex<()>,
@@ -80,7 +80,7 @@ impl ArchivedHistory {
             max_searched_volumes: MAX_SEARCHED_VOLUMES.into(),
             searches: SearchCache::new(),
             config: config.clone(),
-            store: Store::open(config, &chain_id)?,
+            store: Arc::new(Store::open(config, &chain_id)?),
             uploaded_bytes: 0.into(),
             upload_lock: Mutex::new(()),
             chain_id,
@@ -120,6 +120,15 @@ impl ArchivedHistory {
         let volume_heights = [catalog.list_heights(), catalog.list_released_heights()];
         *self.catalog.lock() = Arc::new(catalog);
         *self.volume_heights.lock() = volume_heights;
+        Ok(())
+    }
+
+    /// Forgets every volume, and what was read from it. The uploader must have been stopped.
+    pub fn clear_catalog(&self) -> anyhow::Result<()> {
+        let _guard = self.upload_lock.lock();
+        self.update_catalog(|catalog| *catalog = Catalog::default())?;
+        *self.blocks.lock() = ByteCache::new(BLOCK_CACHE_BYTES);
+        self.searches.clear_bounds();
         Ok(())
     }
 

@@ -3,6 +3,7 @@
 //! A node reaches every byte through hashes that start in its own catalog. It trusts the store only to complete that.
 
 mod backfill_wait;
+mod block_import;
 mod catalog;
 mod config;
 mod format;
@@ -15,6 +16,7 @@ mod search;
 mod search_cache;
 mod store;
 mod uploader;
+mod volume_check;
 
 pub use config::{ArchiveConfig, S3Config};
 pub use history::{ArchiveStatistics, ArchivedHistory};
@@ -22,3 +24,4 @@ pub use listing::{ArchiveListing, Branch};
 pub use scrub::ArchiveScrub;
 pub use store::ArchiveError;
 pub use uploader::{Uploader, UploaderHandle};
+pub use volume_check::{Certification, SignatureCheck};

@@ -1,12 +1,13 @@
-//! Reads an archive without a catalog, for auditing. Only damage is detected here: the caller verifies certificates.
+//! Reads an archive without a catalog. Only damage is detected here: the caller verifies certificates.
 
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::Write;
 use std::path::Path;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow};
-use qledger_storage::{Head, unpack_block};
+use qledger_storage::{ArchivedBlock, Head, unpack_block};
 use qledger_types::{Batch, FinalizedBlock, Hash, Height};
 use rangemap::RangeMap;
 
@@ -18,7 +19,7 @@ use crate::format::{
 use crate::store::{ArchiveError, ArchiveResult, Store, decode_object, wait_for_future};
 
 pub struct ArchiveListing {
-    store: Store,
+    store: Arc<Store>,
     chain_id: Hash,
     /// The last listing of a segment's packs.
     packs: Vec<ObjectReference>,
@@ -33,22 +34,22 @@ pub struct ArchiveListing {
 #[derive(Clone, Default)]
 pub struct Branch(RangeMap<Height, ObjectReference>);
 
-type BlockWithBatches = (FinalizedBlock, Vec<std::sync::Arc<Batch>>);
+type BlockWithBatches = (FinalizedBlock, Vec<Arc<Batch>>);
 
 impl ArchiveListing {
     pub fn open(config: &ArchiveConfig, chain_id: Hash) -> Result<Self> {
-        Ok(Self {
-            store: Store::open(config, &chain_id)?,
+        Ok(Self::new(Arc::new(Store::open(config, &chain_id)?), chain_id))
+    }
+
+    pub(crate) fn new(store: Arc<Store>, chain_id: Hash) -> Self {
+        Self {
+            store,
             chain_id,
             packs: Vec::new(),
             packed_blocks: BTreeMap::new(),
             cached_pack: None,
             branch: Branch::default(),
-        })
-    }
-
-    fn list_references(&self, directory: &str) -> ArchiveResult<Vec<ObjectReference>> {
-        Ok(self.store.list_names(directory)?.iter().filter_map(|name| ObjectReference::parse_file_name(name)).collect())
+        }
     }
 
     fn read_value<T: borsh::BorshDeserialize>(&self, name: &str, hash: &Hash) -> ArchiveResult<T> {
@@ -59,7 +60,7 @@ impl ArchiveListing {
         for group in self.store.list_names(BLOCK_DIRECTORY)?.iter().rev() {
             let names = self.store.list_names(&format!("{BLOCK_DIRECTORY}/{group}"))?;
             for start in names.iter().rev().filter_map(|name| name.parse().ok()) {
-                let packs = self.list_references(&build_pack_directory(start))?;
+                let packs = self.store.list_references(&build_pack_directory(start))?;
                 if let Some(height) = packs.iter().map(|pack| pack.last_height).max() {
                     return Ok(Some(height));
                 }
@@ -71,7 +72,7 @@ impl ArchiveListing {
     /// Ascending.
     pub fn list_checkpoint_heights(&self) -> Result<Vec<Height>> {
         let mut heights: Vec<_> =
-            self.list_references(CHECKPOINT_DIRECTORY)?.iter().map(|file| file.first_height).collect();
+            self.store.list_references(CHECKPOINT_DIRECTORY)?.iter().map(|file| file.first_height).collect();
         heights.sort_unstable();
         heights.dedup();
         Ok(heights)
@@ -102,21 +103,40 @@ impl ArchiveListing {
         Ok(self.unpack_cached(height))
     }
 
-    /// The first intact copy whose block hash satisfies `is_match`. Its pack stays cached.
+    /// The first intact copy whose block hash satisfies `is_match`.
     fn find_block(&mut self, height: Height, is_match: impl Fn(Hash) -> bool) -> Result<Option<BlockWithBatches>> {
-        let is_selected = |(finalized, _): &BlockWithBatches| is_match(finalized.block.header.compute_hash());
-        if let Some(block) = self.unpack_cached(height).filter(is_selected) {
+        let block = self.find_copy(height, |block| Ok(is_match(block.finalized.block.header.compute_hash())))?;
+        Ok(block.map(|block| (Arc::unwrap_or_clone(block.finalized), block.batches)))
+    }
+
+    /// The first intact copy that satisfies `is_match`. Its pack stays cached.
+    pub(crate) fn find_copy(
+        &mut self,
+        height: Height,
+        is_match: impl Fn(&ArchivedBlock) -> Result<bool>,
+    ) -> Result<Option<ArchivedBlock>> {
+        let select_copy = |copy: Option<BlockWithBatches>| {
+            let Some((finalized, batches)) = copy else { return Ok(None) };
+            let block = ArchivedBlock { finalized: Arc::new(finalized), batches };
+            anyhow::Ok(is_match(&block)?.then_some(block))
+        };
+        if let Some(block) = select_copy(self.unpack_cached(height))? {
             return Ok(Some(block));
         }
         if !self.packs.iter().any(|pack| pack.get_heights().contains(&height)) {
-            self.packs = self.list_references(&build_pack_directory(height))?;
+            self.packs = self.store.list_references(&build_pack_directory(height))?;
         }
         for pack in self.packs.clone().into_iter().filter(|pack| pack.get_heights().contains(&height)) {
-            if let Some(block) = self.read_from_pack(pack, height)?.filter(is_selected) {
+            if let Some(block) = select_copy(self.read_from_pack(pack, height)?)? {
                 return Ok(Some(block));
             }
         }
         Ok(None)
+    }
+
+    /// Whether the last listed segment has any pack.
+    pub(crate) fn has_listed_pack(&self) -> bool {
+        !self.packs.is_empty()
     }
 
     /// Whether the store has two different blocks at `height`, as after a fork.
@@ -150,7 +170,8 @@ impl ArchiveListing {
             anyhow::Ok(descriptor.head)
         };
         let mut result = Err(anyhow!("the archive does not list it"));
-        for copy in self.list_references(CHECKPOINT_DIRECTORY)?.iter().filter(|copy| copy.first_height == height) {
+        for copy in self.store.list_references(CHECKPOINT_DIRECTORY)?.iter().filter(|copy| copy.first_height == height)
+        {
             result = result.or_else(|_| download_copy(copy));
         }
         result.with_context(|| format!("cannot download checkpoint {height} to {}", path.display()))

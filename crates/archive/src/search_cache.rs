@@ -32,6 +32,10 @@ impl SearchCache {
         Self(Mutex::new(ByteCache::new(CACHE_BYTES)))
     }
 
+    pub fn clear_bounds(&self) {
+        *self.0.lock() = ByteCache::new(CACHE_BYTES);
+    }
+
     /// Searches share their bounds if they differ only in their first posting, like the pages of one statement.
     pub fn resume_search(&self, ranges: &[Range<Posting>]) -> SearchProgress<'_> {
         let mut limits = ranges.iter().flat_map(|range| [range.start, range.end]);

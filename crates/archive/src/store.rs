@@ -1,5 +1,6 @@
 //! The object store: every read is checked against a hash, and every request has a timeout.
 
+use std::fs::File;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::LazyLock;
@@ -17,7 +18,7 @@ use qledger_types::Hash;
 use tokio::runtime::Runtime;
 
 use crate::config::ArchiveConfig;
-use crate::format::{VERSION_DIRECTORY, compute_hash};
+use crate::format::{ObjectReference, VERSION_DIRECTORY, compute_hash};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
 const MAX_RETRY_COUNT: usize = 4;
@@ -183,10 +184,11 @@ impl Store {
 
     /// Bypasses the page cache. Returns the object.
     pub fn verify_object(&self, name: &str, hash: &Hash) -> ArchiveResult<Bytes> {
-        if let Some(directory) = &self.directory
-            && let Ok(file) = std::fs::File::open(directory.join(&self.prefix).join(name))
-        {
-            qledger_files::evict_pages(&file, 0, MAX_OBJECT_BYTES);
+        if let Some(path) = self.directory.as_ref().map(|directory| directory.join(&self.prefix).join(name)) {
+            // On a hung mount, `open` never returns.
+            let evict_pages = || File::open(path).map(|file| qledger_files::evict_pages(&file, 0, MAX_OBJECT_BYTES));
+            wait_for_future(limit_duration(REQUEST_TIMEOUT, async { Ok(RUNTIME.spawn_blocking(evict_pages).await) }))?
+                .ok();
         }
         wait_for_future(self.read_object(name, None, hash))
     }
@@ -197,6 +199,10 @@ impl Store {
             Err(ArchiveError::Damaged(_)) => Err(ArchiveError::Unavailable("the bucket does not exist".into())),
             result => result.and_then(|_| self.verify_object(name, hash)).map(drop),
         }
+    }
+
+    pub fn list_references(&self, directory: &str) -> ArchiveResult<Vec<ObjectReference>> {
+        Ok(self.list_names(directory)?.iter().filter_map(|name| ObjectReference::parse_file_name(name)).collect())
     }
 
     /// The last components of the objects and directories in `directory`, sorted.

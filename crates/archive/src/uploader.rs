@@ -11,6 +11,7 @@ use qledger_types::{Hash, Height, encode};
 use rangemap::RangeSet;
 
 use crate::backfill_wait::BackfillWait;
+use crate::block_import::BlockImport;
 use crate::catalog::Catalog;
 use crate::format::{
     CATALOG_DIRECTORY, CHECKPOINT_DIRECTORY, CheckpointDescriptor, ObjectReference, PART_BYTES, Volume,
@@ -18,8 +19,10 @@ use crate::format::{
 };
 use crate::history::ArchivedHistory;
 use crate::index_tree::TreeWriter;
+use crate::recovery::VolumeRecovery;
 use crate::scrub::ArchiveScrub;
 use crate::store::{ArchiveError, decode_object};
+use crate::volume_check::SignatureCheck;
 
 /// The size at which a pack ends. A read of one block fetches its whole pack.
 const PACK_BYTES: usize = 1 << 20;
@@ -30,13 +33,13 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 /// A retry sends the whole state again, during which no block is uploaded.
 const CHECKPOINT_RETRY_INTERVAL: Duration = Duration::from_mins(5);
 /// Between two reads of a damaged object that the node cannot replace.
-const DAMAGE_RETRY_INTERVAL: Duration = Duration::from_mins(1);
+pub const DAMAGE_RETRY_INTERVAL: Duration = Duration::from_mins(1);
 /// How long backfill may make no progress before history is archived without the missing blocks and batches.
 const BACKFILL_TIMEOUT: Duration = Duration::from_hours(1);
-/// The same, before a catalog is adopted that no stored block confirms.
+/// The same, before a volume is linked to the ledger by a certificate instead of a hash.
 const RECOVERY_BACKFILL_TIMEOUT: Duration = Duration::from_mins(1);
-/// A recovery that waits for backfill is repeated after this multiple of its duration.
-const RECOVERY_DELAY_FACTOR: u32 = 20;
+/// How long a step verifies volumes of the store's catalogs before it uploads.
+const RECOVERY_STEP_DURATION: Duration = Duration::from_millis(250);
 const NICE_INCREMENT: i32 = 5;
 
 /// Dropping it stops the uploader's thread after its current request.
@@ -57,26 +60,39 @@ pub struct Uploader {
     backfill_wait: BackfillWait,
     /// The last height that was reported as abandoned.
     abandoned_height: Height,
-    /// `None` once the store's catalogs have been read.
-    next_recovery_time: Option<Instant>,
+    signature_check: SignatureCheck,
+    recovery: VolumeRecovery,
+    import: BlockImport,
+    /// Whether the current step has imported anything.
+    is_importing: bool,
     recovery_wait: BackfillWait,
     /// The first height of a damaged volume that is not uploaded again yet, and when the damage was found.
     damaged_volume: Option<(Height, Instant)>,
+    next_gap_check_time: Instant,
     next_release_time: Instant,
     next_checkpoint_time: Instant,
     is_stopped: Arc<AtomicBool>,
 }
 
 impl Uploader {
-    pub fn new(archive: &Arc<ArchivedHistory>, ledger: &Arc<Ledger>, needs_whole_history: bool) -> Self {
+    pub fn new(
+        archive: &Arc<ArchivedHistory>,
+        ledger: &Arc<Ledger>,
+        needs_whole_history: bool,
+        signature_check: SignatureCheck,
+    ) -> Self {
         Self {
             archive: Arc::clone(archive),
             ledger: Arc::downgrade(ledger),
             backfill_timeout: (!needs_whole_history).then_some(BACKFILL_TIMEOUT),
             backfill_wait: BackfillWait::default(),
-            next_recovery_time: Some(Instant::now()),
+            signature_check,
+            recovery: VolumeRecovery::default(),
+            import: BlockImport::new(archive, ledger.get_chain_id()),
+            is_importing: false,
             recovery_wait: BackfillWait::default(),
             damaged_volume: None,
+            next_gap_check_time: Instant::now(),
             next_release_time: Instant::now(),
             abandoned_height: 0,
             next_checkpoint_time: Instant::now(),
@@ -113,11 +129,14 @@ impl Uploader {
     pub fn run_step(&mut self) -> Result<bool> {
         let archive = Arc::clone(&self.archive);
         let _guard = archive.upload_lock.lock();
+        // A step of a replaced ledger must not follow a step of its successor.
+        ensure!(!self.is_stopped.load(Ordering::Relaxed), "the uploader has stopped");
         let ledger = self.ledger.upgrade().context("the ledger is closed")?;
         self.backfill_wait.begin_step();
         // Each job runs even if another fails, or one unreadable object would stop the upload of new history.
         let results = [
             self.recover_catalog(&ledger),
+            self.check_old_gaps(&ledger),
             self.upload_due_checkpoint(&ledger, &archive.get_catalog()),
             self.release_due_volume(&ledger, &archive.get_catalog()),
             self.extend_volume(&ledger, &archive.get_catalog()),
@@ -126,34 +145,59 @@ impl Uploader {
     }
 
     fn recover_catalog(&mut self, ledger: &Ledger) -> Result<bool> {
-        if self.next_recovery_time.is_none_or(|time| Instant::now() < time) {
-            return Ok(false);
-        }
         let gap = ledger.list_required_gaps(self.backfill_timeout.is_none())?.pop();
         let is_backfilling = gap.is_some_and(|gap| {
             !ledger.is_height_unavailable(*gap.end())
                 && !self.recovery_wait.has_stalled(ledger, *gap.end(), RECOVERY_BACKFILL_TIMEOUT)
         });
-        let start_time = Instant::now();
-        let result = self.archive.recover_volumes(ledger, self.backfill_timeout.is_none(), is_backfilling);
-        self.next_recovery_time = match result.as_ref().map_err(|error| error.downcast_ref()) {
-            Ok(true) => None,
-            Ok(false) => {
-                Some(Instant::now() + (RECOVERY_DELAY_FACTOR * start_time.elapsed()).min(DAMAGE_RETRY_INTERVAL))
-            }
-            Err(Some(ArchiveError::Unavailable(_))) => Some(Instant::now()),
-            Err(_) => Some(Instant::now() + DAMAGE_RETRY_INTERVAL),
-        };
-        result.map(|_| false)
+        let (needs_whole_history, deadline) =
+            (self.backfill_timeout.is_none(), Instant::now() + RECOVERY_STEP_DURATION);
+        let mut had_work = false;
+        self.is_importing = false;
+        while Instant::now() < deadline {
+            let (archive, check, start_time) = (&self.archive, &self.signature_check, Instant::now());
+            let byte_count =
+                match self.recovery.run_step(archive, ledger, check, needs_whole_history, is_backfilling)? {
+                    None => self
+                        .import
+                        .run_step(archive, ledger, check, needs_whole_history)?
+                        .inspect(|_| self.is_importing = true),
+                    byte_count => byte_count,
+                };
+            let Some(byte_count) = byte_count else { break };
+            self.sleep_after_transfer(start_time, byte_count);
+            had_work = true;
+        }
+        Ok(had_work)
     }
 
-    /// Runs `transfer`, which returns its byte count, and then sleeps as `bytes_per_second` requires.
+    /// Lets backfill fill the gaps below the retention floor, and reports those that it cannot (AR15).
+    fn check_old_gaps(&mut self, ledger: &Ledger) -> Result<bool> {
+        if self.backfill_timeout.is_some() || Instant::now() < self.next_gap_check_time {
+            return Ok(false);
+        }
+        self.next_gap_check_time = Instant::now() + DAMAGE_RETRY_INTERVAL;
+        let mut result = Ok(false);
+        for gap in ledger.list_insertable_gaps().iter().filter(|gap| *gap.end() < ledger.get_retention_floor()) {
+            result = ledger.read_finalized_value(*gap.end(), true).map_err(Into::into).and(result);
+            if ledger.is_height_unavailable(*gap.end()) {
+                self.archive.report_error(&format_args!("the archive lacks heights {gap:?}, and so does every peer"));
+            }
+        }
+        result
+    }
+
+    /// Runs `transfer`, which returns its byte count.
     fn pace_transfer(&self, transfer: impl FnOnce() -> Result<usize>) -> Result<()> {
         ensure!(!self.is_stopped.load(Ordering::Relaxed), "the uploader has stopped");
         let start_time = Instant::now();
-        let duration = Duration::from_secs_f64(transfer()? as f64 / self.archive.config.bytes_per_second as f64);
+        transfer().map(|byte_count| self.sleep_after_transfer(start_time, byte_count))
+    }
+
+    /// Sleeps as `bytes_per_second` requires.
+    fn sleep_after_transfer(&self, start_time: Instant, byte_count: usize) {
+        let duration = Duration::from_secs_f64(byte_count as f64 / self.archive.config.bytes_per_second as f64);
         std::thread::sleep(duration.saturating_sub(start_time.elapsed()));
-        Ok(())
     }
 
     fn write_object(&self, name: &str, bytes: Vec<u8>, hash: &Hash) -> Result<()> {
@@ -180,14 +224,15 @@ impl Uploader {
     }
 
     /// Whether to stop waiting for the missing block or batches of `height`. A node that must hold the whole history
-    /// fails instead.
+    /// fails instead, unless it has already pruned above `height`.
     fn is_backfill_abandoned(&mut self, ledger: &Ledger, height: Height) -> Result<bool> {
         let timeout = self.backfill_timeout.unwrap_or(BACKFILL_TIMEOUT);
         if !ledger.is_height_unavailable(height) && !self.backfill_wait.has_stalled(ledger, height, timeout) {
             return Ok(false);
         }
         let cause = format!("no peer supplies the missing block or batches of height {height}");
-        ensure!(self.backfill_timeout.is_some(), "{cause}; with archive = true, archiving waits for them");
+        let is_passed = height < self.archive.get_statistics().released_height;
+        ensure!(self.backfill_timeout.is_some() || is_passed, "{cause}; with archive = true, archiving waits for them");
         if height > self.abandoned_height {
             self.abandoned_height = height;
             self.archive.report_error(&format_args!("{cause}; archiving without them"));
@@ -208,6 +253,24 @@ impl Uploader {
         Ok(false)
     }
 
+    /// Heights of `remaining` that fill a gap below the retention floor. They hold up pruning, so they are uploaded first,
+    /// but not while they still grow, which would split them into many volumes.
+    fn find_due_repair(
+        &mut self,
+        ledger: &Ledger,
+        catalog: &Catalog,
+        remaining: &RangeSet<Height>,
+    ) -> Result<Option<Range<Height>>> {
+        for heights in remaining.iter().take_while(|heights| heights.end <= ledger.get_retention_floor()) {
+            if heights.end - heights.start >= self.archive.config.volume_heights
+                || !self.is_importing && !self.is_gap_awaited(ledger, catalog, heights.start - 1..heights.start)?
+            {
+                return Ok(Some(heights.clone()));
+            }
+        }
+        Ok(None)
+    }
+
     /// Uploads the next segment, or the index of a volume that has all of its segments.
     fn extend_volume(&mut self, ledger: &Ledger, catalog: &Catalog) -> Result<bool> {
         let (ledger_height, uploaded) = (ledger.get_height(), catalog.list_uploaded_heights());
@@ -222,10 +285,13 @@ impl Uploader {
                         && !ledger.list_stored_heights().contains(&height),
             )
         };
+        let (floor, repair) = (ledger.get_retention_floor(), self.find_due_repair(ledger, catalog, &remaining)?);
         let heights = match catalog.pending_segments.last().map(|segment| segment.last_height) {
-            None => remaining.first(),
+            None => repair.as_ref().or_else(|| remaining.iter().find(|heights| heights.end > floor)),
             Some(last_height) => {
-                if last_height.is_multiple_of(self.archive.config.volume_heights) || is_boundary(self, last_height + 1)?
+                if last_height.is_multiple_of(self.archive.config.volume_heights)
+                    || repair.is_some() && last_height >= floor
+                    || is_boundary(self, last_height + 1)?
                 {
                     return self.finish_volume(ledger, catalog);
                 }
@@ -371,7 +437,7 @@ impl Uploader {
         // Pruning ends the backfill of every lower height.
         if age_seconds < self.archive.config.local_seconds && !precedes_release
             || Instant::now() < self.next_release_time
-            || self.is_gap_awaited(ledger, catalog, 1..heights.start)?
+            || self.is_gap_awaited(ledger, catalog, ledger.get_retention_floor()..heights.start)?
         {
             return Ok(false);
         }

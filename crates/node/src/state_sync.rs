@@ -15,7 +15,7 @@ use qledger_types::ChainVerifier;
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
 
-use self::trust::{StartingPoint, establish_trust};
+use self::trust::{StartingPoint, confirm_stored_history, establish_trust};
 use crate::inbox::Input;
 use crate::node::Node;
 
@@ -67,18 +67,26 @@ pub async fn supervise_ledger(node: &Arc<Node>) -> Result<Infallible> {
     // Repeats whenever the state is damaged.
     loop {
         let ledger = establish_trust(node, opened).await?;
-        let starting_point = StartingPoint::new(ledger.as_deref());
+        let starting_point = StartingPoint::new(node, ledger.as_deref())?;
         let mut ledger = match ledger {
             Some(ledger) => ledger,
             None => match fetch_or_recover(node, fetch_first_snapshot(node)).await? {
-                FetchOutcome::Fetched(snapshot) => install_snapshot(node, snapshot?).await?,
+                FetchOutcome::Fetched(snapshot) => {
+                    let snapshot = snapshot?;
+                    confirm_stored_history(node, &snapshot, 0, None).await?;
+                    install_snapshot(node, snapshot).await?
+                }
                 FetchOutcome::Recovered(ledger) => {
                     opened = Some(ledger);
                     continue;
                 }
             },
         };
-        while let Some(snapshot) = run_until_replaced(node, ledger, &starting_point).await? {
+        while let Some(snapshot) = run_until_replaced(node, ledger.clone(), &starting_point).await? {
+            let height = ledger.get_height();
+            // Frees the old state before the new one opens.
+            drop(ledger);
+            confirm_stored_history(node, &snapshot, height, Some(&starting_point)).await?;
             ledger = install_snapshot(node, snapshot).await?;
         }
         opened = open_ledger(node).await?;

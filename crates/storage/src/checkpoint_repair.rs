@@ -19,7 +19,7 @@ pub struct CheckpointRepair {
     /// Held while parity is written. Its verification can take `repair_lock`.
     parity_lock: Mutex<()>,
     repair_lock: Mutex<()>,
-    /// Set on a node that prunes, whose history cannot rebuild a state that has lost a whole file.
+    /// Set on a node whose history cannot rebuild a state that has lost a whole file.
     pub keeps_copies: AtomicBool,
 }
 

@@ -8,7 +8,7 @@ use qledger_files::{sync_parent, sync_path, write_atomically};
 use qledger_types::{DisputedBlock, Hash, Operation, SigningRecord, StoredProposal};
 
 use crate::error::{IoContext, Result, StorageError};
-use crate::files::{allow_missing, compute_checksum};
+use crate::files::{allow_missing, compute_checksum, list_paths, remove_file};
 use crate::monitor::Counters;
 use crate::record_file::RecordFile;
 
@@ -20,6 +20,7 @@ pub const BLOCK_DIRECTORY: &str = "blocks";
 pub const CHECKPOINT_DIRECTORY: &str = "checkpoints";
 pub const INDEX_DIRECTORY: &str = "index";
 pub const PRUNED_PAYMENT_DIRECTORY: &str = "pruned-payments";
+pub const HISTORY_START_FILE: &str = "history-start";
 const DOWNLOAD_DIRECTORY: &str = "download";
 const DISPUTED_BLOCK_FILE: &str = "disputed-block";
 const FORMAT_FILE: &str = "format";
@@ -108,6 +109,19 @@ impl DataDirectory {
     /// Whether a node has ever started on `path`.
     pub fn is_initialized(path: &Path) -> bool {
         path.join(FORMAT_FILE).exists() || path.join(BLOCK_DIRECTORY).exists()
+    }
+
+    /// Deletes the blocks, and the indexes and checkpoints that derive from them. No ledger may be open.
+    pub fn remove_history(&self) -> Result<()> {
+        for name in [CHECKPOINT_DIRECTORY, INDEX_DIRECTORY, PRUNED_PAYMENT_DIRECTORY, BLOCK_DIRECTORY] {
+            let directory = self.path.join(name);
+            let is_genesis = |path: &PathBuf| {
+                path.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(b"000000000000."))
+            };
+            list_paths(&directory)?.iter().filter(|path| !is_genesis(path)).try_for_each(|path| remove_file(path))?;
+            sync_path(&directory).map_write_error(&directory)?;
+        }
+        remove_file(&self.path.join(HISTORY_START_FILE))
     }
 
     pub fn get_path(&self) -> &Path {

@@ -35,7 +35,7 @@ pub use checkpoints::{Head, ServedCheckpoint};
 pub use codec::{is_packed_without_batches, pack_block, unpack_block};
 pub use directory::{DataDirectory, FORMAT_VERSION};
 pub use error::{Result, StorageError};
-pub use index::posting::{Position, Posting, decode_position};
+pub use index::posting::{Position, Posting, build_postings, decode_position};
 pub use index::{IndexExport, decode_index_page};
 pub use ledger::{
     ArchivedBlock, CandidateBlock, Ledger, LedgerOptions, LocatedReceipt, MAX_STATEMENT_PAGE, Outcome,

@@ -29,4 +29,4 @@ pub use server::Server;
 pub use settings::{PeerFault, SyncPhase, SyncProgress, SyncSettings};
 pub use transfer_budget::TransferBudget;
 pub use transport::{Transport, fetch_block};
-pub use trusted_peers::{TrustedPeers, contains_header};
+pub use trusted_peers::{TrustedPeers, confirm_header, contains_header, has_former_keys, is_signed_by_current_keys};

@@ -8,9 +8,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
-use qledger_storage::{Ledger, StorageError};
+use qledger_storage::{Ledger, Snapshot, StorageError};
 use qledger_types::{
-    CertifiedHeader, ChainTip, ChainVerifier, FinalizedBlock, Header, Height, Membership, PublicKey, TrustedHeader,
+    CertifiedHeader, ChainTip, ChainVerifier, FinalizedBlock, Genesis, Header, Height, Membership, PublicKey,
+    TrustedHeader,
 };
 use tokio::sync::SetOnce;
 
@@ -26,6 +27,41 @@ const MAX_QUERIES: usize = 32;
 const MAX_BLOCK_REQUESTS: usize = 4;
 /// Bounds the time for which a slow peer keeps the others from supplying blocks.
 const MAX_PEER_DURATION: Duration = Duration::from_secs(5);
+
+fn has_stake_third(membership: &Membership, is_counted: impl Fn(&PublicKey) -> bool) -> bool {
+    let counted = membership.list_active().filter(|(_, validator)| is_counted(&validator.key));
+    let stake: u128 = counted.map(|(_, validator)| u128::from(validator.stake)).sum();
+    3 * stake >= u128::from(membership.sum_stake())
+}
+
+/// Whether a third of the stake of `previous` has keys that `current` lacks.
+pub fn has_former_keys(previous: &Membership, current: &Membership) -> bool {
+    has_stake_third(previous, |key| current.find_by_key(key).is_none())
+}
+
+/// Whether keys that are still in use certified `header`, so that it is an ancestor of `snapshot`.
+pub fn is_signed_by_current_keys(header: &Header, genesis: &Genesis, snapshot: &Snapshot) -> bool {
+    let first = genesis.build_membership();
+    let memberships = std::iter::once(&first).chain(snapshot.transitions.iter().map(|next| &next.membership));
+    let mut memberships = memberships.skip_while(|membership| membership.epoch != header.membership_epoch).peekable();
+    memberships.peek().is_some_and(|signers| !has_former_keys(signers, &snapshot.tip.registry.membership))
+        && memberships.take(2).any(|membership| membership.compute_hash() == header.next_membership_hash)
+}
+
+/// Returns once validators with a third of the stake of `current` have supplied `header`.
+pub async fn confirm_header(transport: &impl Transport, header: &Header, current: &Membership) {
+    let holds_header = |peer| async move {
+        let request = Request::Header { height: header.height };
+        let payload = request_payload(transport, peer, request, QUERY_TIMEOUT_MS).await.ok()?;
+        (decode_payload::<CertifiedHeader>(&payload).ok()?.header == *header).then_some(peer)
+    };
+    let mut holders = BTreeSet::new();
+    while !has_stake_third(current, |key| holders.contains(key)) {
+        let answers = stream::iter(transport.list_peers()).map(holds_header).buffer_unordered(MAX_QUERIES).boxed();
+        holders.extend(answers.collect::<Vec<_>>().await.into_iter().flatten());
+        tokio::time::sleep(QUERY_INTERVAL).await;
+    }
+}
 
 /// A [`Transport`] that lists only the peers that have supplied the trusted header. This keeps a second network from
 /// delaying a join. Safety rests on [`contains_header`], because any peer can relay a header.
@@ -86,30 +122,6 @@ impl<T: Transport> TrustedPeers<T> {
 
     pub async fn wait_for_header(&self) -> &Header {
         self.header.wait().await
-    }
-
-    /// Returns once the blocks up to `tip` may stay below a synced state with the membership `current`. If a third of their
-    /// stake has changed keys since, former keys may have signed them, so a third of the current stake must hold `tip`.
-    pub async fn confirm_old_tip(&self, tip: &ChainTip, current: &Membership) {
-        let has_third = |membership: &Membership, is_counted: &dyn Fn(&PublicKey) -> bool| {
-            let counted = membership.list_active().filter(|(_, validator)| is_counted(&validator.key));
-            let stake: u128 = counted.map(|(_, validator)| u128::from(validator.stake)).sum();
-            3 * stake >= u128::from(membership.sum_stake())
-        };
-        if tip.height == 0 || !has_third(&tip.registry.membership, &|key| current.find_by_key(key).is_none()) {
-            return;
-        }
-        let holds_tip = |peer| async move {
-            let request = Request::Header { height: tip.height };
-            let payload = request_payload(&*self.transport, peer, request, QUERY_TIMEOUT_MS).await.ok()?;
-            (decode_payload::<CertifiedHeader>(&payload).ok()?.header.compute_hash() == tip.block_hash).then_some(peer)
-        };
-        let mut holders = BTreeSet::new();
-        while !has_third(current, &|key| holders.contains(key)) {
-            let answers = stream::iter(self.list_peers()).map(holds_tip).buffer_unordered(MAX_QUERIES).boxed();
-            holders.extend(answers.collect::<Vec<_>>().await.into_iter().flatten());
-            tokio::time::sleep(QUERY_INTERVAL).await;
-        }
     }
 
     /// Commits the blocks that `peer` supplies within `MAX_PEER_DURATION`, up to the trusted height.

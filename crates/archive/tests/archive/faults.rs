@@ -197,9 +197,11 @@ fn credentials_in_a_server_error_are_redacted() {
 }
 
 #[test]
-fn test_bug_707_scrub_reports_each_damaged_object_of_a_released_volume() {
+fn test_bug_707_scrub_reports_each_damaged_object_of_a_released_volume_checkpoint_or_catalog() {
     let fixture = Fixture::create_pruned();
-    let objects = ["blocks", "lists", "index"].map(|kind| fixture.list_objects(kind)).concat();
+    let objects = ["blocks", "lists", "index", "checkpoints", "state", "catalogs"]
+        .map(|kind| fixture.list_objects(kind))
+        .concat();
     let find_error = || {
         let mut scrub = qledger_archive::ArchiveScrub::default();
         objects.iter().find_map(|_| scrub.run_step(&fixture.archive).err())

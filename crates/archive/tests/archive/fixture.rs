@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, LazyLock};
 
-use qledger_archive::{ArchiveConfig, ArchivedHistory, Uploader};
+use qledger_archive::{ArchiveConfig, ArchivedHistory, Certification, Uploader};
 use qledger_storage::{Ledger, LocatedReceipt, Outcome, StorageError};
 use qledger_types::{Height, PaymentId, ReceiptTree};
 
@@ -67,6 +67,11 @@ pub fn build_node() -> (Node, ArchiveConfig) {
     )
 }
 
+/// The certificates of a [`Chain`] have no signatures, so only hashes link its blocks.
+pub fn build_uploader(archive: &Arc<ArchivedHistory>, ledger: &Arc<Ledger>, needs_whole_history: bool) -> Uploader {
+    Uploader::new(archive, ledger, needs_whole_history, Box::new(|_, _| Ok(Certification::Ambiguous)))
+}
+
 impl Fixture {
     /// Has uploaded nothing yet.
     pub fn create(edit_config: impl FnOnce(&mut ArchiveConfig)) -> Self {
@@ -85,7 +90,7 @@ impl Fixture {
 
     pub fn attach_ledger(ledger: Arc<Ledger>, node: Node, config: ArchiveConfig) -> Self {
         let archive = ArchivedHistory::open(&config, ledger.get_chain_id(), &node.build_path("")).unwrap();
-        let (view, uploader) = (ledger.attach_archive(archive.clone()), Uploader::new(&archive, &ledger, false));
+        let (view, uploader) = (ledger.attach_archive(archive.clone()), build_uploader(&archive, &ledger, false));
         wait_for_index(&ledger);
         Self { uploader, view, ledger, archive, config, node }
     }

@@ -3,9 +3,10 @@
 use std::fs;
 use std::time::Duration;
 
-use qledger_archive::{ArchiveConfig, Uploader};
+use qledger_archive::{ArchiveConfig, Certification, Uploader};
 use qledger_storage::{Ledger, LedgerOptions, StorageError};
 use qledger_types::Height;
+use sha2::{Digest, Sha256};
 
 use crate::fixture::*;
 use crate::support::*;
@@ -40,6 +41,41 @@ fn delete_segment(fixture: Fixture, first_height: Height) -> Fixture {
     fs::remove_file(fixture.node.build_path(&format!("blocks/{first_height:012}.log"))).unwrap();
     fs::remove_dir_all(fixture.node.build_path("index")).unwrap();
     fixture.restart_node()
+}
+
+fn copy_objects(source: &Fixture, target: &Fixture) {
+    for path in ["blocks", "lists", "index", "catalogs"].map(|kind| source.list_objects(kind)).concat() {
+        let target_path = target.get_directory().join(path.strip_prefix(source.get_directory()).unwrap());
+        fs::create_dir_all(target_path.parent().unwrap()).and_then(|()| fs::copy(path, target_path)).unwrap();
+    }
+}
+
+fn archive_other_branch() -> Fixture {
+    let (other_chain, (node, config)) = (Chain::new(LAST_HEIGHT), build_node());
+    let mut source = Fixture::attach_ledger(node.open_ledger(&other_chain), node, config);
+    source.node.commit_through_checkpoint(&source.ledger, &other_chain, LAST_HEIGHT);
+    source.prune_history();
+    source
+}
+
+/// A node that has synced the last state, and stores no block.
+fn open_snapshot(node: Node, config: ArchiveConfig) -> Fixture {
+    let options = LedgerOptions { genesis_checkpoint: None, ..node.build_options(&CHAIN) };
+    Fixture::attach_ledger(
+        Ledger::open_snapshot(options.clone(), CHAIN.write_snapshot(&options)).unwrap(),
+        node,
+        config,
+    )
+}
+
+fn archive_without_batches() -> Fixture {
+    let (node, config) = build_node();
+    let mut fixture = open_snapshot(node, config);
+    (1..=LAST_HEIGHT).rev().for_each(|height| fixture.ledger.insert_block(&CHAIN.get_block(height).finalized).unwrap());
+    wait_for_index(&fixture.ledger);
+    fixture.uploader.backfill_timeout = Some(Duration::ZERO);
+    fixture.upload_history();
+    fixture
 }
 
 #[test]
@@ -89,13 +125,7 @@ fn test_bug_307_catalog_with_a_gap_is_completed_from_another_of_the_store() {
     other.uploader.backfill_timeout = Some(Duration::ZERO);
     other.prune_history();
     let mut fixture = replace_disk(&source.config, fs::read(other.node.build_path("archive-catalog")).ok());
-    let mut objects =
-        ["blocks", "lists", "index", "catalogs"].map(|kind| other.list_objects(kind)).concat().into_iter();
-    let copy_object = |path: std::path::PathBuf| {
-        let target = source.get_directory().join(path.strip_prefix(other.get_directory()).unwrap());
-        fs::create_dir_all(target.parent().unwrap()).and_then(|()| fs::copy(path, target)).map(drop)
-    };
-    objects.try_for_each(copy_object).unwrap();
+    copy_objects(&other, &source);
     fixture.upload_history();
     fixture.check_history().unwrap();
 }
@@ -103,7 +133,7 @@ fn test_bug_307_catalog_with_a_gap_is_completed_from_another_of_the_store() {
 #[test]
 fn test_bug_315_blocks_below_a_volume_that_starts_inside_a_segment_are_archived() {
     let mut fixture = delete_segment(Fixture::create(|config| config.volume_heights = 64), 1);
-    fixture.uploader = Uploader::new(&fixture.archive, &fixture.ledger, true);
+    fixture.uploader = build_uploader(&fixture.archive, &fixture.ledger, true);
     backfill_blocks(&fixture.ledger, 2, 64);
     fixture.upload_history();
     backfill_blocks(&fixture.ledger, 1, 1);
@@ -120,6 +150,7 @@ fn test_bug_315_blocks_below_a_volume_that_starts_inside_a_segment_are_archived(
 fn test_bug_316_pending_segments_without_blocks_or_index_do_not_stop_the_uploader() {
     let mut fixture = Fixture::create(|_| {});
     fixture.uploader.run_step().unwrap();
+    fixture.list_objects("blocks").iter().try_for_each(fs::remove_file).unwrap();
     let mut fixture = delete_segment(fixture, 1);
     fixture.uploader.backfill_timeout = Some(Duration::ZERO);
     fixture.upload_history();
@@ -152,10 +183,7 @@ fn test_bug_323_node_with_one_checkpoint_searches_its_archive() {
 
 #[test]
 fn test_bug_306_catalog_of_another_branch_is_not_adopted() {
-    let (other_chain, (node, config)) = (Chain::new(LAST_HEIGHT), build_node());
-    let mut source = Fixture::attach_ledger(node.open_ledger(&other_chain), node, config);
-    source.node.commit_through_checkpoint(&source.ledger, &other_chain, LAST_HEIGHT);
-    source.prune_history();
+    let source = archive_other_branch();
     let mut fixture = replace_disk(&source.config, None);
     fixture.ledger.set_unavailable_heights([KEPT_HEIGHT - 1].into());
     fixture.upload_history();
@@ -176,5 +204,113 @@ fn test_bug_302_archived_blocks_determine_the_batches_of_the_first_backfilled_on
     for height in KEPT_HEIGHT..=LAST_HEIGHT {
         fixture.ledger.insert_batches(height, &CHAIN.get_block(height).batches).unwrap();
     }
+    fixture.check_history().unwrap();
+}
+
+#[test]
+fn test_bug_835_volume_below_a_gap_is_neither_served_nor_released() {
+    let source = archive_other_branch();
+    let mut fixture = open_snapshot(Node::new(), source.config.clone());
+    fixture.ledger.set_unavailable_heights([LAST_HEIGHT].into());
+    fixture.upload_history();
+    assert!((1..KEPT_HEIGHT).all(|height| fixture.view.get_block(height) == Ok(None)));
+    assert_eq!(fixture.ledger.list_required_gaps(false).unwrap(), [1..=LAST_HEIGHT]);
+}
+
+#[test]
+fn test_bug_835_volume_with_an_incomplete_index_is_rebuilt_from_its_blocks() {
+    let source = Fixture::create_pruned();
+    let paths = source.list_objects("catalogs");
+    let (last_path, mut content) = (paths.last().unwrap(), fs::read(paths.last().unwrap()).unwrap().split_off(32));
+    paths.iter().try_for_each(fs::remove_file).unwrap();
+    // Sets the first volume's `index_root`, which follows the version, the volume count and two references, to `None`.
+    let offset = 1 + 4 + 2 * 48;
+    content.splice(offset..offset + 62, [0]);
+    let bytes = [&Sha256::digest(&content)[..], &content].concat();
+    let hash = qledger_types::Hash(Sha256::digest(&bytes).into());
+    fs::write(last_path.with_file_name(format!("{:012}-{:012}-{hash}", 1, 256)), bytes).unwrap();
+    let mut fixture = replace_disk(&source.config, None);
+    fixture.prune_history();
+    fixture.check_history().unwrap();
+}
+
+#[test]
+fn test_bug_835_block_with_an_invalid_signature_is_neither_adopted_nor_imported() {
+    let source = Fixture::create_pruned();
+    let mut fixture = replace_disk(&source.config, None);
+    let check = Box::new(|_: &Ledger, block: &qledger_storage::ArchivedBlock| {
+        Ok(if block.finalized.block.header.height == 200 { Certification::Invalid } else { Certification::Conclusive })
+    });
+    fixture.uploader = Uploader::new(&fixture.archive, &fixture.ledger, false, check);
+    fixture.ledger.set_unavailable_heights([KEPT_HEIGHT - 1, 200].into());
+    fixture.upload_history();
+    let is_served = |height| fixture.view.get_block(height).unwrap().is_some();
+    assert_eq!([1, 128, 199, 200, 201].map(is_served), [true, true, false, false, true]);
+}
+
+#[test]
+fn test_bug_837_volume_with_batches_is_preferred() {
+    let (mut source, other) = (Fixture::create(|config| config.local_seconds = 9), archive_without_batches());
+    source.upload_history();
+    copy_objects(&other, &source);
+    let mut fixture = replace_disk(&source.config, None);
+    fixture.upload_history();
+    fixture.check_history().unwrap();
+}
+
+#[test]
+fn test_bug_837_intact_volume_is_preferred() {
+    let (source, other) = (Fixture::create_pruned(), archive_without_batches());
+    fs::write(&source.list_objects("blocks")[0], "damaged").unwrap();
+    fs::remove_file(other.list_objects("catalogs").pop().unwrap()).unwrap();
+    copy_objects(&other, &source);
+    let mut fixture = replace_disk(&source.config, None);
+    fixture.upload_history();
+    for height in 1..=LAST_HEIGHT {
+        assert_eq!(fixture.view.get_block(height).unwrap().as_ref(), Some(&CHAIN.get_block(height).finalized));
+    }
+}
+
+#[test]
+fn test_bug_839_archived_blocks_from_before_a_state_sync_require_no_backfill() {
+    let (mut chain, (node, config)) = (Chain::new(130), build_node());
+    chain.time_offset_ms = 2 * qledger_storage::PAYMENT_HORIZON_MS;
+    chain.append_block(3, 10, Vec::new());
+    node.commit_blocks(&node.open_ledger(&chain), &chain, 1..=10);
+    let options = node.build_options(&chain);
+    let ledger = Ledger::open_snapshot(options.clone(), chain.write_snapshot(&options)).unwrap();
+    [131, 130].iter().for_each(|height| ledger.insert_block(&chain.get_block(*height).finalized).unwrap());
+    let mut fixture = Fixture::attach_ledger(ledger, node, config);
+    fixture.upload_history();
+    assert_eq!(fixture.archive.get_statistics().released_height, 10);
+    assert_eq!(fixture.ledger.list_required_gaps(false).unwrap(), []);
+}
+
+#[test]
+fn test_bug_842_segments_of_an_unfinished_volume_are_restored_from_the_store() {
+    let mut source = Fixture::create(|config| config.volume_heights = 1024);
+    source.upload_history();
+    copy_objects(&archive_other_branch(), &source);
+    let mut fixture = replace_disk(&source.config, None);
+    fixture.ledger.set_unavailable_heights([KEPT_HEIGHT - 1].into());
+    fixture.upload_history();
+    fixture.check_history().unwrap();
+}
+
+#[test]
+fn test_bug_838_gap_below_released_volumes_is_backfilled_and_archived() {
+    let mut fixture = delete_segment(Fixture::create(|_| {}), 65);
+    fixture.uploader.backfill_timeout = Some(Duration::ZERO);
+    fixture.prune_history();
+    let Fixture { view, ledger, archive, config, node, .. } = fixture;
+    drop((view, ledger));
+    let ledger = node.open_ledger(&CHAIN);
+    let (uploader, view) = (build_uploader(&archive, &ledger, true), ledger.attach_archive(archive.clone()));
+    let mut fixture = Fixture { uploader, view, ledger, archive, config, node };
+    fixture.upload_history();
+    assert_eq!(fixture.ledger.list_required_gaps(true).unwrap(), [65..=128]);
+    backfill_blocks(&fixture.ledger, 65, 128);
+    assert_eq!(fixture.view.list_history_gaps(), [65..=128]);
+    fixture.prune_history();
     fixture.check_history().unwrap();
 }

@@ -41,7 +41,8 @@ impl TestArchive {
         let (ledger, directory) = (Ledger::open(options).unwrap().unwrap(), Some(workspace.get_path("archive")));
         let config = ArchiveConfig { directory, checkpoint_interval_seconds: 0, ..ArchiveConfig::default() };
         let archive = ArchivedHistory::open(&config, chain_id, &workspace.get_path("data")).unwrap();
-        let (mut uploader, mut block_hashes) = (Uploader::new(&archive, &ledger, true), vec![chain_id]);
+        let check = Box::new(|_: &_, _: &_| Ok(qledger_archive::Certification::Ambiguous));
+        let (mut uploader, mut block_hashes) = (Uploader::new(&archive, &ledger, true, check), vec![chain_id]);
         for height in 1..=64 {
             let (body, verifier) =
                 (Body { cut: Vec::new(), operations: Vec::new(), transaction_count: None }, ChainVerifier(chain_id));

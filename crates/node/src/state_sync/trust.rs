@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use qledger_storage::{Archive, Ledger};
+use qledger_storage::{Archive, Ledger, Snapshot};
 use qledger_sync::{Conflict, ConflictKind, Transport, TrustedPeers};
 use qledger_types::{ChainVerifier, Header, Height, TrustedHeader};
 
@@ -141,8 +141,45 @@ fn build_age_error(node: &Node, height: Height) -> anyhow::Error {
 
 fn read_newest_header(node: &Node) -> Result<Option<Header>> {
     let archive = Archive::open(&node.config.data_dir, node.chain_id)?;
-    let Some(heights) = archive.list_stored_heights().pop() else { return Ok(None) };
-    Ok(archive.read_block(*heights.end())?.map(|finalized| finalized.block.header.clone()))
+    // A damaged block reads as `None`.
+    let mut heights = archive.list_stored_heights().into_iter().flatten().rev();
+    let newest = heights.find_map(|height| archive.read_block(height).transpose()).transpose()?;
+    Ok(newest.map(|finalized| finalized.block.header.clone()))
+}
+
+/// Returns once the stored blocks may stay below `snapshot`, to which no hash links them. Former keys may have signed
+/// them. No ledger may be open, and `ledger_height` is that of the last one.
+pub async fn confirm_stored_history(
+    node: &Arc<Node>,
+    snapshot: &Snapshot,
+    ledger_height: Height,
+    starting_point: Option<&StartingPoint>,
+) -> Result<()> {
+    // An earlier state sync has confirmed a lower block, and the replay checks a higher one.
+    let is_unconfirmed = |header: &Header| {
+        (ledger_height..=snapshot.tip.height).contains(&header.height)
+            && !qledger_sync::is_signed_by_current_keys(header, &node.genesis, snapshot)
+    };
+    let Some(header) = read_newest_header(node)?.filter(is_unconfirmed) else { return Ok(()) };
+    if starting_point.is_some_and(|start| start.is_empty && header.time_ms < start.time_ms) {
+        tracing::info!(header.height, "deleting the blocks of former keys that peers supplied during the state sync");
+        let node = Arc::clone(node);
+        return tokio::task::spawn_blocking(move || {
+            node.archive.iter().try_for_each(|archive| archive.history.clear_catalog())?;
+            Ok(node.directory.remove_history()?)
+        })
+        .await?;
+    }
+    let membership = &snapshot.tip.registry.membership;
+    node.connect_validators(membership);
+    ensure!(
+        tokio::time::timeout(OLD_TIP_TIMEOUT, qledger_sync::confirm_header(&**node, &header, membership)).await.is_ok(),
+        "former validator keys signed block {}, and no third of the current stake confirms it, so the node cannot \
+         exclude that the history in {} conflicts with trusted_header or with its peers'; start with an empty data_dir",
+        header.height,
+        node.config.data_dir.display()
+    );
+    Ok(())
 }
 
 async fn wait_for_trusted_header(peers: &TrustedPeers<Node>, trusted: TrustedHeader) -> &Header {
@@ -195,17 +232,9 @@ async fn advance_ledger(
     ledger: Option<Arc<Ledger>>,
 ) -> Result<Option<Arc<Ledger>>> {
     if let Some(snapshot) = fetch_snapshot(node, peers.clone(), ledger.as_ref()).await? {
-        if let Some(head) = ledger.as_ref().map(|ledger| ledger.get_head()) {
-            let confirmation = peers.confirm_old_tip(&head.tip, &snapshot.tip.registry.membership);
-            ensure!(
-                tokio::time::timeout(OLD_TIP_TIMEOUT, confirmation).await.is_ok(),
-                "former validator keys signed block {}, and no third of the current stake confirms it, so the node \
-                 cannot exclude that the history in {} conflicts with trusted_header; start with an empty data_dir",
-                head.tip.height,
-                node.config.data_dir.display()
-            );
-        }
-        tokio::task::spawn_blocking(move || ledger.iter().for_each(|ledger| ledger.flush_and_stop())).await?;
+        let closed = ledger.clone();
+        tokio::task::spawn_blocking(move || closed.iter().for_each(|ledger| ledger.flush_and_stop())).await?;
+        confirm_stored_history(node, &snapshot, ledger.map_or(0, |ledger| ledger.get_height()), None).await?;
         return install_snapshot(node, snapshot).await.map(Some);
     }
     let Some(ledger) = ledger else { return Ok(None) };
@@ -229,14 +258,17 @@ async fn advance_ledger(
 pub struct StartingPoint {
     epoch: u64,
     time_ms: u64,
+    /// It stored no block.
+    is_empty: bool,
 }
 
 impl StartingPoint {
-    pub fn new(ledger: Option<&Ledger>) -> Self {
-        Self {
+    pub fn new(node: &Node, ledger: Option<&Ledger>) -> Result<Self> {
+        Ok(Self {
+            is_empty: ledger.is_none_or(|ledger| ledger.get_height() == 0) && read_newest_header(node)?.is_none(),
             epoch: ledger.map_or(0, |ledger| ledger.get_head().tip.registry.membership.epoch),
             time_ms: read_time_ms(),
-        }
+        })
     }
 
     /// Former keys must not be able to stop a node that knows which history is true.
@@ -278,7 +310,7 @@ mod tests {
 
     #[test]
     fn a_different_transition_stops_only_a_node_that_has_just_learned_its_own_from_peers() {
-        let start = StartingPoint { epoch: 2, time_ms: 1000 };
+        let start = StartingPoint { epoch: 2, time_ms: 1000, is_empty: false };
         for (epoch, end_time_ms, now_ms, expected) in [
             (2, 999, 2000, true),
             (1, 999, 2000, false),

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use qledger_types::{Batch, Block, FinalizedBlock, Hash, Height, MembershipTransition};
+use qledger_types::{Batch, Block, FinalizedBlock, Hash, Height, MembershipTransition, Value};
 use rangemap::RangeSet;
 
 use super::{Ledger, Shared};
@@ -71,19 +71,63 @@ impl Ledger {
         available.gaps(&(first_height..retained.end)).map(|gap| gap.start..=gap.end - 1).collect()
     }
 
+    /// The gaps that [`Self::insert_block`] can fill, ascending: those within retention, and below it those of the archive.
+    pub fn list_insertable_gaps(&self) -> Vec<RangeInclusive<Height>> {
+        let (retained, mut known) = (self.shared.get_retained_heights(self.get_height()), self.list_stored_heights());
+        let mut first_height = retained.start;
+        if let Some(archive) = self.shared.stores.archive.get() {
+            let mut archived = archive.list_heights();
+            archived.remove(retained.start..Height::MAX);
+            (first_height, known) = (1, &known | &archived);
+        }
+        known.gaps(&(first_height..retained.end)).map(|gap| gap.start..=gap.end - 1).collect()
+    }
+
+    pub fn get_retention_floor(&self) -> Height {
+        self.shared.get_retained_heights(self.get_height()).start
+    }
+
+    /// What this ledger's chain has finalized at `height`, if it has that block or its child. With `reads_archive` those
+    /// can be archived, and later calls without it know the result of a missing height too. May read the disk.
+    pub fn read_finalized_value(&self, height: Height, reads_archive: bool) -> Result<Option<Value>> {
+        let get_parent_value =
+            |child: &Block| Value { block_hash: child.header.parent_hash, result: child.header.parent_result };
+        let (tip, archived_values) = (Arc::clone(&self.get_head().tip), &self.shared.archived_values);
+        if height == tip.height {
+            return Ok(Some(Value { block_hash: tip.block_hash, result: tip.result }));
+        }
+        if let Some(child) = self.shared.get_block_summary(height + 1)? {
+            return Ok(Some(get_parent_value(&child.block)));
+        }
+        if let Some(summary) = self.shared.get_block_summary(height)? {
+            return Ok(Some(summary.certificate.value));
+        }
+        let known_value = archived_values.lock().get(&height).copied();
+        let Some(archive) = self.shared.stores.archive.get().filter(|_| reads_archive && known_value.is_none()) else {
+            return Ok(known_value);
+        };
+        let Some(child) = archive.read_block(height + 1)? else {
+            return Ok(archive.read_block(height)?.map(|block| block.finalized.certificate.value));
+        };
+        let (value, archived) = (get_parent_value(&child.finalized.block), archive.list_heights());
+        let mut archived_values = archived_values.lock();
+        archived_values.insert(height, value);
+        archived_values.retain(|height, _| !archived.contains(height));
+        Ok(Some(value))
+    }
+
     /// Stores the last block of a gap, after checking it against its child. The caller verifies the certificate's
     /// signatures.
     pub fn insert_block(&self, finalized: &FinalizedBlock) -> Result<()> {
         let FinalizedBlock { block, certificate, outputs, .. } = finalized;
         let (height, tip, stores) = (block.header.height, Arc::clone(&self.get_head().tip), &self.shared.stores);
         let build_error = |reason| Err(StorageError::InvalidInput(format!("cannot insert block {height}: {reason}")));
-        if !self.shared.get_retained_heights(tip.height).contains(&height) {
+        let is_unarchived = stores.archive.get().is_some_and(|archive| !archive.list_heights().contains(&height));
+        if !(1..=tip.height).contains(&height) || height < self.get_retention_floor() && !is_unarchived {
             return build_error("it is above the head or below retention");
         }
-        let (block_hash, result) = match self.get_block_summary(height + 1)? {
-            Some(child) => (child.block.header.parent_hash, child.block.header.parent_result),
-            None if height == tip.height => (tip.block_hash, tip.result),
-            None => return build_error("its child is not stored"),
+        let Some(Value { block_hash, result }) = self.read_finalized_value(height, false)? else {
+            return build_error("its child is not stored");
         };
         if block.header.compute_hash() != block_hash || block.header.body_hash != block.body.compute_hash() {
             return build_error("its header or body is not the finalized one");
@@ -93,6 +137,7 @@ impl Ledger {
         {
             return build_error("its certificate or outputs do not match the finalized result");
         }
+        let _guard = self.shared.insertion_lock.lock();
         if !stores.blocks.has_block(height) {
             self.shared.unexpired_ids.insert_block(height, outputs.get_receipts(), tip.height);
             let encoded_outputs = encode_outputs(&self.get_chain_id(), outputs, &[]);
@@ -136,6 +181,11 @@ impl Ledger {
         let mut heights = self.shared.list_readable_heights(self.get_height());
         self.shared.stores.blocks.get_coverage().with_batches.into_iter().for_each(|range| heights.remove(range));
         heights
+    }
+
+    /// The incomplete blocks whose parent sequences are known, so that [`Self::insert_batches`] can complete them.
+    pub fn list_heights_awaiting_batches(&self) -> RangeSet<Height> {
+        &self.list_incomplete_heights() & &self.shared.stores.blocks.get_coverage().with_manifest
     }
 
     /// The result of [`Self::find_missing_batches`] for the oldest incomplete blocks.

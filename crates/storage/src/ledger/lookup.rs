@@ -203,7 +203,7 @@ impl Ledger {
         self.repeat_until_stable(|| {
             let (height, mut positions) = (self.get_height(), Vec::new());
             let queries = [Query { postings: build_statement_range(account, first_entry), heights: 1..height + 1 }];
-            let heights = self.shared.list_readable_heights(height);
+            let heights = self.list_unpruned_heights(height);
             let search = stores.index.visit_postings(
                 &stores.blocks,
                 &heights,

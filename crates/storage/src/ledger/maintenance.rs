@@ -28,6 +28,15 @@ impl Stores {
         })
     }
 
+    /// Keeps copies of the checkpoint files unless the genesis state and the blocks up to `height` can rebuild them, and stay.
+    pub(super) fn update_copy_policy(&self, height: Height) {
+        let is_replayable = self.options.settings.retain_heights.is_none()
+            && self.archive.get().is_none()
+            && self.checkpoints.list_heights().contains(&0)
+            && self.blocks.get_coverage().stored.gaps(&(1..height + 1)).next().is_none();
+        self.checkpoints.repair.keeps_copies.fetch_or(!is_replayable, Ordering::Relaxed);
+    }
+
     fn merge_runs(&self, span: u64) -> Result<()> {
         let retain_heights = self.options.settings.retain_heights.unwrap_or(u64::MAX);
         let volume_heights = self.archive.get().map_or(u64::MAX, |archive| archive.get_volume_heights());
@@ -64,7 +73,10 @@ impl Shared {
         let mut pruned_floor = 1;
         self.run_steps(triggers, || {
             self.stores.checkpoints.remove_unused_files(self.stores.options.settings.retain_heights.is_none())?;
+            self.stores.update_copy_policy(self.get_height());
             let floor = self.stores.compute_retention_floor(self.get_height());
+            // It falls while blocks that fill an old gap of the archive are stored.
+            pruned_floor = pruned_floor.min(floor);
             if floor > pruned_floor {
                 let prune_history = |floor| self.prune_history(floor).map(|()| pruned_floor = floor);
                 tolerate_read_error(self.index_before_pruning(floor).and_then(prune_history))?;
@@ -111,6 +123,9 @@ impl Shared {
     }
 
     fn prune_history(&self, floor: Height) -> Result<()> {
+        // A block below `floor` may have been inserted since it was computed.
+        let _guard = self.insertion_lock.lock();
+        let floor = floor.min(self.stores.compute_retention_floor(self.get_height()));
         self.retention_floor.fetch_max(floor, Ordering::Relaxed);
         self.stores.blocks.prune_segments(floor)?;
         self.stores.index.prune_runs(floor)?;

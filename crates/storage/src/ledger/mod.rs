@@ -26,7 +26,7 @@ use parking_lot::{Condvar, Mutex};
 use qledger_state::{AccountRead, CertifiedState};
 use qledger_types::{
     Account, AccountId, Batch, BatchHeader, CertifiedHeader, ChainTip, FinalizedBlock, Genesis, Hash, Height, MemberId,
-    Membership, MembershipTransition, Receipt, ReceiptPath, ReceiptTree, Salt,
+    Membership, MembershipTransition, Receipt, ReceiptPath, ReceiptTree, Salt, Value,
 };
 use rangemap::RangeSet;
 use tokio::sync::watch;
@@ -139,6 +139,10 @@ struct Shared {
     key_scans: Mutex<ByteCache<Posting, KeyScan>>,
     /// Held across each read-modify-write of a manifest.
     manifest_lock: Mutex<()>,
+    /// Backfill and the archive's uploader both insert blocks. Pruning holds it too.
+    insertion_lock: Mutex<()>,
+    /// By the last height of a gap, what its archived child commits to.
+    archived_values: Mutex<BTreeMap<Height, Value>>,
     parent_searches: Mutex<BTreeMap<Height, ParentSearch>>,
     required: RequiredHistory,
     maintenance_trigger: Sender<()>,

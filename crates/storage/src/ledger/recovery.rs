@@ -325,8 +325,7 @@ impl Ledger {
     fn start_threads(stores: Stores, recovered: Recovered) -> Result<Arc<Self>> {
         let Recovered { head, state, checkpointer, unexpired_ids } = recovered;
         stores.checkpoints.remove_unlisted_files()?;
-        let is_pruning = stores.options.settings.retain_heights.is_some();
-        stores.checkpoints.repair.keeps_copies.store(is_pruning, std::sync::atomic::Ordering::Relaxed);
+        stores.update_copy_policy(head.tip.height);
         let (tip, monitor, options) = (&head.tip, Arc::clone(&stores.monitor), &stores.options);
         let (directory, first_segment) =
             (options.directory.get_path().join(BATCH_DIRECTORY), stores.find_first_batch_segment(tip.height)?);
@@ -347,6 +346,8 @@ impl Ledger {
             horizon_height: 0.into(),
             key_scans: Mutex::new(ByteCache::new(SCAN_CACHE_BYTES)),
             manifest_lock: Mutex::new(()),
+            insertion_lock: Mutex::new(()),
+            archived_values: Mutex::default(),
             parent_searches: Mutex::default(),
             required: super::RequiredHistory::open(&stores)?,
             maintenance_trigger,

@@ -142,7 +142,7 @@ impl Ledger {
         let shared = Arc::clone(&self.shared);
         assert!(shared.stores.archive.set(Arc::clone(&archive)).is_ok(), "the ledger already has an archive");
         shared.retention_floor.fetch_max(shared.stores.compute_archive_floor(), Ordering::Relaxed);
-        shared.stores.checkpoints.repair.keeps_copies.store(true, Ordering::Relaxed);
+        shared.stores.update_copy_policy(self.get_height());
         shared.trigger_maintenance();
         Arc::new(self.build_view(archive))
     }
@@ -188,9 +188,19 @@ impl Ledger {
         1..self.shared.get_retained_heights(self.get_height()).start
     }
 
+    /// The stored heights up to `last_height`, without those for which a view searches the archive. Blocks that fill
+    /// an old gap of the archive are stored between archived ones.
+    pub(super) fn list_unpruned_heights(&self, last_height: Height) -> RangeSet<Height> {
+        let mut heights = self.shared.list_readable_heights(last_height);
+        if self.view.is_some() {
+            heights.remove(0..self.get_pruned_heights().end);
+        }
+        heights
+    }
+
     /// The heights whose block this ledger or view can read.
     pub fn list_available_heights(&self) -> RangeSet<Height> {
-        let stored = self.list_stored_heights();
+        let stored = self.list_unpruned_heights(self.get_height());
         let mut archived = self.get_archive().map(RemoteHistory::list_heights).unwrap_or_default();
         // Searches use the archive only for pruned heights.
         archived.remove(self.get_pruned_heights().end..Height::MAX);

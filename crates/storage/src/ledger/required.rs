@@ -8,10 +8,9 @@ use parking_lot::Mutex;
 use qledger_types::{Evidence, Height, Membership, ValidatorId};
 
 use super::{Ledger, PAYMENT_HORIZON_MS, Stores};
+use crate::directory::HISTORY_START_FILE;
 use crate::error::Result;
 use crate::record_file::RecordFile;
-
-const FILE_NAME: &str = "history-start";
 
 /// The offender, and whether it is a double vote instead of a double proposal.
 pub type Offence = (ValidatorId, bool);
@@ -38,6 +37,8 @@ struct EvidenceScan {
 pub(super) struct RequiredHistory {
     /// The lowest height that the node has maintained, or `Height::MAX` before it first follows the chain.
     start: Mutex<(RecordFile<Height>, Height)>,
+    /// Whether this ledger created that record.
+    is_new: bool,
     /// The last heights of the gaps that no peer can fill.
     unavailable_heights: Mutex<BTreeSet<Height>>,
     evidence_scan: Mutex<EvidenceScan>,
@@ -45,14 +46,15 @@ pub(super) struct RequiredHistory {
 
 impl RequiredHistory {
     pub(super) fn open(stores: &Stores) -> Result<Self> {
-        let (mut file, stored) = RecordFile::read_for_replacement(stores.options.directory.get_path().join(FILE_NAME))?;
+        let (mut file, stored) =
+            RecordFile::read_for_replacement(stores.options.directory.get_path().join(HISTORY_START_FILE))?;
         let stored = stored.and_then(|bytes| borsh::from_slice(&bytes).ok());
         let start = stored.or(stores.blocks.get_coverage().first_height).unwrap_or(Height::MAX);
         if stored.is_none() {
             file.write_value(&start)?;
         }
         let (unavailable_heights, evidence_scan) = Default::default();
-        Ok(Self { start: Mutex::new((file, start)), unavailable_heights, evidence_scan })
+        Ok(Self { start: Mutex::new((file, start)), is_new: stored.is_none(), unavailable_heights, evidence_scan })
     }
 }
 
@@ -67,10 +69,15 @@ impl Ledger {
     /// Records durably that the node maintains the consecutive blocks below its head. It does nothing while the head is
     /// a day behind `now_ms`, because a joiner stores the chain's first blocks until its state sync ends.
     pub fn record_history_start(&self, now_ms: u64) -> Result<()> {
-        let (start, monitor) = (self.compute_history_start(), &self.shared.stores.monitor);
         let is_following = now_ms.saturating_sub(self.get_head().tip.time_ms) < PAYMENT_HORIZON_MS;
-        let mut recorded = self.shared.required.start.lock();
-        if is_following && recorded.1 != start {
+        if is_following { self.extend_history_start(self.compute_history_start()) } else { Ok(()) }
+    }
+
+    /// Records durably that the node also maintains the retained blocks from `height` on.
+    pub fn extend_history_start(&self, height: Height) -> Result<()> {
+        let (mut recorded, monitor) = (self.shared.required.start.lock(), &self.shared.stores.monitor);
+        let start = height.min(recorded.1).max(self.shared.retention_floor.load(Ordering::Relaxed));
+        if recorded.1 != start {
             let _guard = monitor.begin_write()?;
             monitor.escalate_write_error(recorded.0.write_value(&start))?;
             recorded.1 = start;
@@ -78,17 +85,30 @@ impl Ledger {
         Ok(())
     }
 
-    /// The gaps that backfill must close, ascending: those of the last day, and above the recorded start or an
-    /// archived height. With `needs_whole_history`, all within retention. May read the disk.
-    pub fn list_required_gaps(&self, needs_whole_history: bool) -> Result<Vec<RangeInclusive<Height>>> {
-        let start = self.compute_history_start();
+    /// Extends the history start to the first archived height, if the catalog is older than that record: it is from an
+    /// earlier release, or a copy. Otherwise that height can be one that a joiner stored during its state sync.
+    pub fn adopt_archive_start(&self) -> Result<()> {
         let archived = self.shared.stores.archive.get().map(|archive| archive.list_heights()).unwrap_or_default();
-        let start = match needs_whole_history || !self.is_horizon_covered(start)? {
-            true => 1,
-            false => archived.first().map_or(start, |heights| heights.start.min(start)),
+        let first = archived.first().filter(|_| self.shared.required.is_new);
+        first.map_or(Ok(()), |heights| self.extend_history_start(heights.start))
+    }
+
+    /// The gaps that backfill must close, ascending: those of the last day, and above the recorded start. With
+    /// `needs_whole_history`, all whose last block it can verify. May read the disk.
+    pub fn list_required_gaps(&self, needs_whole_history: bool) -> Result<Vec<RangeInclusive<Height>>> {
+        let (start, floor) = (self.compute_history_start(), self.get_retention_floor());
+        let start = match (needs_whole_history, self.is_horizon_covered(start)?) {
+            (true, _) => 1,
+            (false, false) => floor,
+            (false, true) => start,
         };
-        let gaps = self.list_history_gaps().into_iter().map(|gap| start.max(*gap.start())..=*gap.end());
-        Ok(gaps.filter(|gap| !gap.is_empty()).collect())
+        let mut gaps = Vec::new();
+        for gap in self.list_insertable_gaps().into_iter().map(|gap| start.max(*gap.start())..=*gap.end()) {
+            if !gap.is_empty() && (*gap.end() >= floor || self.read_finalized_value(*gap.end(), false)?.is_some()) {
+                gaps.push(gap);
+            }
+        }
+        Ok(gaps)
     }
 
     pub fn get_node_key(&self) -> Option<qledger_types::PublicKey> {

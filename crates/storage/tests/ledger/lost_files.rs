@@ -34,6 +34,24 @@ fn test_bug_309_pruning_node_survives_the_loss_of_any_checkpoint_file() {
 }
 
 #[test]
+fn test_bug_836_node_that_once_pruned_survives_the_loss_of_any_checkpoint_file() {
+    let (mut chain, mut node) = (Chain::new(0), Node::new());
+    (0..128).for_each(|_| chain.append_block(200, 1000, Vec::new()));
+    (node.settings.checkpoint_interval, node.settings.retain_heights) = (1, Some(1));
+    let ledger = node.open_ledger(&chain);
+    node.commit_through_checkpoint(&ledger, &chain, 96);
+    wait_until("history is pruned", || ledger.get_oldest_height() == Some(65));
+    drop(ledger);
+    node.settings.retain_heights = None;
+    node.commit_through_checkpoint(&node.open_ledger(&chain), &chain, 128);
+    for path in qledger_state::list_checkpoint_files(&node.build_path("checkpoints/000000000128.manifest")).unwrap() {
+        fs::remove_file(&path).unwrap();
+        let ledger = Ledger::open(node.build_options(&chain)).unwrap();
+        assert_eq!(ledger.map(|ledger| ledger.get_statistics().checkpoint_height), Some(128), "{}", path.display());
+    }
+}
+
+#[test]
 fn test_bug_311_new_batch_at_the_location_of_a_lost_one_is_not_served() {
     let (chain, node) = (Chain::new(1), Node::new());
     node.commit_blocks(&node.open_ledger(&chain), &chain, 1..=1);
