@@ -121,7 +121,9 @@ impl Ledger {
     }
 
     pub fn is_height_unavailable(&self, height: Height) -> bool {
-        self.shared.required.unavailable_heights.lock().contains(&height)
+        // The archive's uploader may have inserted it since.
+        !self.shared.stores.blocks.has_block(height)
+            && self.shared.required.unavailable_heights.lock().contains(&height)
     }
 
     /// The blocks whose evidence is not stored, each with the epoch that it began. Evidence marks its offender in the
