@@ -177,7 +177,11 @@ impl Mempool {
         }
     }
 
+    /// A correct peer that supplies a block's batches must not pay for the owner's other branches.
     fn estimate_batch_cost(&self, header: &BatchHeader) -> u32 {
+        if self.fetches.is_linked_request(header) {
+            return 0;
+        }
         estimate_walk_cost(self.lanes.get_lane(header.lane), header.get_parent_tip())
     }
 
@@ -375,7 +379,9 @@ impl Mempool {
         let ordinal = self.lanes.admit_batch(&header, source);
         let view = View::new(context, &self.lanes, &self.load);
         let origin = if ordinal.is_some() { HeadOrigin::AdmittedBatch } else { HeadOrigin::RefusedBatch };
-        self.fetches.record_head(view, header.lane, tip, origin);
+        if !self.fetches.is_linked_request(&header) {
+            self.fetches.record_head(view, header.lane, tip, origin);
+        }
         let Some(ordinal) = ordinal else { return };
         if !self.fetches.record_batch(view, header.lane, &tip) {
             self.load.record_transactions(now_ms, header.transaction_count.into());

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use qledger_consensus::{RETAINED_ROUND_COUNT, VoteKeeper};
 use qledger_quorum::{verify_timeout, verify_vote};
 use qledger_registry::{check_block, select_proposer};
-use qledger_types::{Block, Certificate, Hash, Height, Proposal, Round, Signed, Timeout, ValidatorId, Vote};
+use qledger_types::{
+    Block, Certificate, Hash, Height, Proposal, Round, Signed, Timeout, ValidBlock, ValidatorId, Vote,
+};
 
 use super::early_proposal::has_tip_as_parent;
 use super::{Consensus, Finding};
@@ -62,7 +64,9 @@ impl Consensus {
             return Err(InvalidInput::WrongProposer { proposer, height, round });
         }
         if self.votes.get_proposal(round).is_some() {
-            return Ok(());
+            // A relay may have removed the justification from the first copy.
+            return justification
+                .map_or(Ok(()), |certificate| self.receive_valid(context, ValidBlock { block, certificate }));
         }
         // A relay can replace what the signature does not cover, so these errors do not make the proposal invalid.
         check_block_hash(&block, block_hash)?;

@@ -309,6 +309,14 @@ impl Fetches {
         self.active.contains_key(&(Purpose::Block, lane))
     }
 
+    /// Whether `header` is of a batch that was requested for a block, and whose ancestors are all held or known.
+    pub fn is_linked_request(&self, header: &BatchHeader) -> bool {
+        self.active.get(&(Purpose::Block, header.lane)).is_some_and(|fetch| {
+            fetch.is_linked
+                && fetch.requested.contains(&LaneTip { sequence: header.sequence, hash: header.compute_hash() })
+        })
+    }
+
     /// The source of `batch`, as far as the fetches for it show.
     pub fn find_source(&self, lane: ValidatorId, batch: &LaneTip) -> BatchSource {
         let find_fetch = |purpose| {

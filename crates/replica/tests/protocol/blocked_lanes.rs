@@ -368,3 +368,22 @@ fn test_bug_831_partly_fetched_cut_is_not_evicted() {
     });
     assert_eq!(requests.first(), Some(&list_hashes(&proposed)));
 }
+
+#[test]
+fn test_bug_865_requested_batches_of_another_branch_do_not_use_their_senders_budget() {
+    let (proposed, preferred) =
+        (seal_descendants(LaneTip::EMPTY, 1, 300, 1), seal_descendants(LaneTip::EMPTY, 2, 1, 1));
+    let missing_parent = LaneTip { sequence: 1000, hash: Hash([7; 32]) };
+    let mut holder = Fixture::boot_validator(HOLDER, Options::default());
+    holder.complete_recovery();
+    for batch in seal_descendants(missing_parent, 3, 20_000, 1).into_iter().rev().chain(preferred) {
+        holder.deliver_message(OWNER, Message::Batch(batch));
+    }
+    let mut owner = Fixture::boot_validator(OWNER, Options::default());
+    proposed.iter().for_each(|batch| owner.deliver_message(HOLDER, Message::Batch(batch.clone())));
+    let body = Body { cut: vec![LaneCut { lane: OWNER, tip: get_tip(&proposed[299]) }], ..Body::default() };
+    holder.deliver_proposal(&build_block(&holder.tip, 2, holder.now.unix_ms, body));
+    let mut pair = Pair { holder, owner, owner_batches: proposed, held_hashes: Vec::new(), request_count: 0 };
+    pair.advance_time(900);
+    assert_eq!(pair.held_hashes[20_001..].len(), 300);
+}

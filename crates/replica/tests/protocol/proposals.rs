@@ -106,3 +106,20 @@ fn due_block_is_proposed_without_tip_reports() {
     fixture.complete_recovery();
     assert_eq!(fixture.take_proposed_blocks().len(), 1);
 }
+
+#[test]
+fn test_bug_864_justification_counts_although_the_first_copy_lacked_it() {
+    let mut fixture = Fixture::boot_validator(2, Options::default());
+    fixture.complete_recovery();
+    // Its time is too old for a prevote without its quorum (C8).
+    let block = build_empty_block(&fixture.tip, 2, 1);
+    let stripped = fixture.build_proposal(&block);
+    let qledger_types::Message::Proposal { proposal, .. } = stripped.clone() else { unreachable!() };
+    let (proposer, justification) =
+        (proposal.proposer, Some(crate::fixture::build_valid_block(&block, 1, &[0, 1, 3]).certificate));
+    fixture.deliver_message(3, stripped);
+    assert_eq!(fixture.take_votes(), []);
+    fixture
+        .deliver_message(proposer, qledger_types::Message::Proposal { proposal, block: block.clone(), justification });
+    assert_eq!(fixture.take_votes()[0].choice, qledger_types::Choice::Value(crate::fixture::compute_value(&block)));
+}
