@@ -4,8 +4,9 @@
 //!
 //! 1. Once `SIGNAL_DIRECTORY/send` exists, it sends batches `BATCH_COUNT` down to 2, and then creates `sent`. With
 //!    `forked`, each peer receives another batch `BATCH_COUNT`.
-//! 2. Once `SIGNAL_DIRECTORY/link` exists, its next proposal names batch 1 and has a wrong `transaction_count`, so every
-//!    peer fetches batch 1 and prevotes nil. It then creates `linked`, and sends nothing but batch 1 from then on.
+//! 2. Once `SIGNAL_DIRECTORY/link` exists, its next proposal makes every peer fetch batch 1. With `forked`, it names that
+//!    batch and has a wrong `transaction_count`. With `unforked`, it validly takes all batches, which no correct proposer
+//!    does (C29). It then creates `linked`, and sends nothing but batch 1 from then on.
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -38,6 +39,8 @@ struct FaultyLaneOwner {
     lane: ValidatorId,
     signal_directory: PathBuf,
     first_batch: Arc<Batch>,
+    /// The lane tip and the `transaction_count` of its proposal.
+    proposed_cut: (LaneTip, u32),
     /// Each peer with its batch `BATCH_COUNT`.
     last_batches: Vec<(PublicKey, Arc<Batch>)>,
     state: Mutex<State>,
@@ -77,10 +80,10 @@ impl FaultyLaneOwner {
         }
     }
 
-    /// An invalid block for the slot of `original`: its cut holds 1 transaction, and it states 2.
+    /// A block with `proposed_cut`, for the slot of `original`.
     fn build_proposal(&self, tip: &ChainTip, original: &Proposal, time_ms: u64) -> Message {
-        let cut = vec![LaneCut { lane: self.lane, tip: get_lane_tip(&self.first_batch) }];
-        let body = Body { cut, operations: Vec::new(), transaction_count: Some(2) };
+        let cut = vec![LaneCut { lane: self.lane, tip: self.proposed_cut.0 }];
+        let body = Body { cut, operations: Vec::new(), transaction_count: Some(self.proposed_cut.1) };
         let header = qledger_registry::build_header(tip, &ChainVerifier(self.chain_id), original.round, time_ms, &body);
         let (header, _) = header.expect("the body passes the registry's checks");
         let proposal = Proposal { block_hash: header.compute_hash(), ..*original }.sign(&self.chain_id, &self.key);
@@ -150,10 +153,23 @@ fn main() -> Result<()> {
         |id: ValidatorId| seal_batch(parent, sign_transaction(if shape == "forked" { id.into() } else { 0 }));
     let last_batches = peers.map(|(id, validator)| (validator.key, seal_last(id))).collect();
     let first_batch = batches.remove(0);
+    let proposed_cut = match shape.as_str() {
+        "forked" => (get_lane_tip(&first_batch), 2),
+        _ => (get_lane_tip(&seal_last(0)), batch_count.parse()?),
+    };
     let state = Mutex::new(State { unsent_batches: batches, last_send_ms: None, tip: None, has_proposed: false });
     let signal_directory = signal_directory.into();
     qledger_node::run_with(
         config,
-        Arc::new(FaultyLaneOwner { chain_id, key, lane, signal_directory, first_batch, last_batches, state }),
+        Arc::new(FaultyLaneOwner {
+            chain_id,
+            key,
+            lane,
+            signal_directory,
+            first_batch,
+            proposed_cut,
+            last_batches,
+            state,
+        }),
     )
 }
