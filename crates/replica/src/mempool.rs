@@ -7,6 +7,7 @@ mod forwarding;
 mod isolation;
 mod pacing;
 mod relaying;
+mod resends;
 mod sealing;
 
 use std::collections::BTreeSet;
@@ -187,7 +188,7 @@ impl Mempool {
 
     pub fn add_intake(&mut self, context: &Context, transactions: &[Transaction]) {
         if !self.isolation.try_take_intake(context, transactions) {
-            self.forwarder.add_intake(transactions);
+            self.forwarder.add_intake(context, transactions);
         }
     }
 

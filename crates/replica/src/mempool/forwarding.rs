@@ -11,6 +11,7 @@ use qledger_types::{
 
 use super::View;
 use super::pacing::{MAX_ROUND_TRIP_MS, MAX_SEAL_INTERVAL_MS};
+use super::resends::Resends;
 use super::sealing::{Sealer, build_bandwidth_quota};
 use crate::context::Context;
 use crate::outbox::Outbox;
@@ -51,6 +52,7 @@ pub(super) struct Forwarder {
     intake_load: LoadMeter,
     pub pending: PendingForwards,
     receivers: BTreeMap<ValidatorId, Receiver>,
+    resends: Resends,
     next_forward_ms: u64,
     /// The margin is doubled for each full [`BACKOFF_HALF_LIFE_MS`] until this time, so not after one faulty lane.
     backoff_end_ms: u64,
@@ -62,7 +64,10 @@ fn resubmit_forward(outbox: &mut Outbox, forward: SealedForward) {
 }
 
 impl Forwarder {
-    pub fn add_intake(&mut self, transactions: &[Transaction]) {
+    pub fn add_intake(&mut self, context: &Context, transactions: &[Transaction]) {
+        if context.validator.is_none() {
+            self.resends.inspect_intake(context.now.monotonic_ms, transactions);
+        }
         self.intake.extend_from_slice(transactions);
     }
 
@@ -161,6 +166,9 @@ impl Forwarder {
             self.receivers.entry(lane).or_default().bucket.charge_count(quota, now_ms, part.len() as u64);
             let deadline_ms = outbox.timers.start_timer(Timer::ForwardTimeout, self.compute_timeout_ms(view, lane));
             self.pending.add_forward(lane, SentForward { transactions: part.into(), deadline_ms });
+            if context.validator.is_none() {
+                self.resends.record_forward(lane, part);
+            }
             outbox.send_message(context.get_key(lane), Message::Forward(part.into()));
         }
         if context.validator.is_some() {
@@ -182,7 +190,7 @@ impl Forwarder {
             .filter_map(|index| {
                 let lane = *lanes.get_active_ids().get(index)?;
                 if Some(lane) == context.validator {
-                    return Some((0, lane, own_credit));
+                    return Some(((None, 0), lane, own_credit));
                 }
                 let round_trip_ms = view.get_round_trip_ms(lane).filter(|_| !self.is_avoided(context, lane))?;
                 let bucket = self.receivers.get(&lane).copied().unwrap_or_default().bucket;
@@ -191,7 +199,8 @@ impl Forwarder {
                 let credit = context
                     .validator
                     .map_or(lanes.compute_forward_limit(), |_| bucket.compute_credit(quota, context.now.monotonic_ms));
-                Some((round_trip_ms / REGION_GAP_MS, lane, credit))
+                let suspicion_end_ms = self.resends.get_suspicion_end_ms(context.now.monotonic_ms, lane);
+                Some(((suspicion_end_ms, round_trip_ms / REGION_GAP_MS), lane, credit))
             })
             .filter(|(.., credit)| *credit > 0);
         let candidate_count = pacing.lanes_per_region.saturating_mul(CANDIDATES_PER_LANE);

@@ -60,3 +60,21 @@ fn observer_splits_its_intake_into_forwards_that_an_idle_lane_accepts() {
     assert_eq!(forward_lengths.iter().sum::<usize>(), MAX_BATCH_TRANSACTIONS);
     assert_eq!(deliver_forward(OBSERVER, forward_lengths.into_iter().max().unwrap()), (true, 750));
 }
+
+#[test]
+fn test_bug_866_observer_forwards_a_resend_to_another_validator_than_the_nearest() {
+    let mut observer = boot_node(OBSERVER);
+    observer.deliver_message(3, Message::Probe(qledger_types::Probe::Pong { sent_ms: 0 }));
+    let forward_transaction = |_| {
+        observer.deliver_event(Event::Intake(build_transactions(1)));
+        observer.advance_time(5000);
+        let select_receiver = |effect| match effect {
+            Effect::Send { peer, message: Message::Forward(_) } => Some(peer),
+            _ => None,
+        };
+        observer.take_effects(select_receiver)[0]
+    };
+    let receivers = Vec::from_iter((0..5).map(forward_transaction));
+    assert_eq!([receivers[0], receivers[4]], [crate::fixture::get_validator_key(3); 2]);
+    assert_eq!(std::collections::BTreeSet::from_iter(receivers).len(), 4);
+}
