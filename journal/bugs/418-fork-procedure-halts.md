@@ -8,4 +8,4 @@ A model tester found it on 04284e4. After the runbook's steps, the validators of
 
 **Test.** `test_bug_418_*` in `crates/replica/tests/protocol/restarts.rs` and `testing/regressions`.
 
-**Cost.** The signer protocol has one more request, which only a node in this procedure sends. Its remote signer must be upgraded first.
+**Cost.** The signer protocol has one more request, which only a node in this procedure sends.

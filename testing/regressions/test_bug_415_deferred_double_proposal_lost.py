@@ -12,7 +12,6 @@ from cluster import Cluster
 from cluster_operations import list_evidence, override_address
 from polling import wait_for_value
 from proxies import TcpProxy
-from regression import check_regression, mark_known_bug
 
 TWIN = 10
 
@@ -47,7 +46,6 @@ def select_roles(cluster):
 
 
 @pytest.mark.extended("needs idle cores, because each step must fit between two blocks")
-@mark_known_bug(415)
 def test_bug_415_deferred_double_proposal_is_recorded():
     with Cluster(validator_count=10, interval_ms=5000) as cluster:
         validators, proxies = cluster.indexes, {}
@@ -99,7 +97,6 @@ def test_bug_415_deferred_double_proposal_is_recorded():
             set_links(index, validators, True)
         cluster.wait_for_height(height + 4, *validators)
         evidence = list_evidence(cluster, witness)
-        with check_regression():
-            assert offender in [
-                index for index, kind, recorded_height in evidence if "proposal" in kind.lower() and recorded_height
-            ]
+        assert offender in [
+            index for index, kind, recorded_height in evidence if "proposal" in kind.lower() and recorded_height
+        ]

@@ -66,8 +66,16 @@ pub struct StoredProposal {
     pub proposal: Signed<Proposal>,
     /// The key that signed `proposal`, which its proposer may have replaced since.
     pub signer: crate::PublicKey,
-    /// A supermajority has compared `proposal`, so it is not sent again.
-    pub is_delivered: bool,
+    pub state: ProposalState,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum ProposalState {
+    Undelivered,
+    /// A supermajority has compared the proposal, so it is not sent again.
+    Delivered,
+    /// The node has not reached its slot, and so does not know whether its signer is the scheduled proposer.
+    Future,
 }
 
 /// The reply to [`Message::RecoveryQuery`].

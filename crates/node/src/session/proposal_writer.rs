@@ -75,7 +75,7 @@ mod tests {
     fn build_stored(round: u32) -> StoredProposal {
         let key = derive_validator_key(0);
         let proposal = Proposal { height: 1, round, proposer: 0, block_hash: Hash::ZERO }.sign(&Hash::ZERO, &key);
-        StoredProposal { proposal, signer: key.get_public_key(), is_delivered: false }
+        StoredProposal { proposal, signer: key.get_public_key(), state: qledger_types::ProposalState::Undelivered }
     }
 
     #[test]

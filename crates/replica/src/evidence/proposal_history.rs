@@ -1,5 +1,6 @@
 //! Remembers signed proposals, so that a second one for the same slot becomes evidence (C21).
 
+mod future;
 mod store;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -7,7 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use qledger_quorum::VerificationError;
 use qledger_registry::select_proposer;
 use qledger_types::{
-    Certificate, Evidence, Hash, Height, Message, Proposal, PublicKey, Round, Signed, StoredProposal, ValidatorId,
+    Certificate, Evidence, Hash, Height, Message, Proposal, ProposalState, PublicKey, Round, Signed, StoredProposal,
+    ValidatorId,
 };
 
 use self::store::ProposalStore;
@@ -46,7 +48,11 @@ impl ProposalHistory {
     pub fn insert_proposal(&mut self, proposal: &Signed<Proposal>, signer: PublicKey) {
         self.proposals.insert((proposal.height, proposal.round), (proposal.clone(), signer));
         self.unsent_slots.insert((proposal.height, proposal.round));
-        self.store.insert_proposal(StoredProposal { proposal: proposal.clone(), signer, is_delivered: false });
+        self.store.insert_proposal(StoredProposal {
+            proposal: proposal.clone(),
+            signer,
+            state: ProposalState::Undelivered,
+        });
         if self.proposals.len() > MAX_SLOT_COUNT {
             self.proposals.pop_first();
         }
@@ -94,6 +100,10 @@ impl EvidencePool {
 
     pub fn restore_proposals(&mut self, proposals: Vec<StoredProposal>) {
         for stored in proposals {
+            if stored.state == ProposalState::Future {
+                self.proposal_history.store.future.insert_proposal(stored);
+                continue;
+            }
             let slot = (stored.proposal.height, stored.proposal.round);
             self.proposal_history.proposals.insert(slot, (stored.proposal.clone(), stored.signer));
             self.proposal_history.store.insert_proposal(stored);
@@ -102,7 +112,32 @@ impl EvidencePool {
 
     /// C21: syncs the new proposals, and resends those that lost before `round` of the current height.
     pub fn advance_proposal_store(&mut self, context: &Context, outbox: &mut Outbox, round: Round) {
+        self.inspect_reached_proposals(context, outbox, round);
         self.proposal_history.store.advance_store(context, outbox, round);
+    }
+
+    pub fn keep_future_proposal(&mut self, context: &Context, current_round: Round, proposal: &Signed<Proposal>) {
+        if context.validator.is_some() {
+            self.proposal_history.store.future.receive_proposal(context, current_round, proposal);
+        }
+    }
+
+    /// C21: compares the proposals that arrived for a future slot, up to the round after `round` of the current height.
+    fn inspect_reached_proposals(&mut self, context: &Context, outbox: &mut Outbox, round: Round) {
+        for stored in self.proposal_history.store.future.take_proposals((context.get_height(), round.saturating_add(1)))
+        {
+            let Proposal { height, round: proposal_round, .. } = stored.proposal.content;
+            // Both calls fail only if the proposer's key has changed since the proposal arrived.
+            if height == context.get_height() {
+                _ = self.inspect_proposal(context, outbox, round, &stored.proposal);
+            } else if height >= self.first_height {
+                _ = self.receive_late_proposal(context, outbox, round, stored.proposal);
+            } else if self.get_proposal(height, proposal_round).is_none() {
+                // A state sync skipped its height, so only the peers can compare it.
+                let store = &mut self.proposal_history.store;
+                store.insert_proposal(StoredProposal { state: ProposalState::Undelivered, ..stored });
+            }
+        }
     }
 
     /// `holder` has sent or acknowledged `proposal`.
@@ -164,6 +199,7 @@ impl EvidencePool {
         outbox: &mut Outbox,
         certificate: &Certificate,
     ) -> Option<Signed<Proposal>> {
+        self.inspect_reached_proposals(context, outbox, certificate.round);
         self.compare_voted_block(
             context,
             outbox,
@@ -199,7 +235,7 @@ impl EvidencePool {
     }
 
     /// Verifies a proposal from any source, and compares it with the one known for its slot. Returns false if
-    /// it skipped the signature: for a duplicate, a future slot, or a past height whose key is not in memory.
+    /// it compared nothing: for a duplicate, a future slot, or a past height whose key is not in memory.
     pub fn inspect_proposal(
         &mut self,
         context: &Context,
@@ -209,8 +245,11 @@ impl EvidencePool {
     ) -> Result<bool, InvalidInput> {
         let Proposal { height, round, proposer, .. } = proposal.content;
         let known = self.proposal_history.get_proposal(height, round).cloned();
-        if known.as_ref() == Some(proposal) || (height, round) > (context.get_height(), current_round.saturating_add(1))
-        {
+        if known.as_ref() == Some(proposal) {
+            return Ok(false);
+        }
+        if (height, round) > (context.get_height(), current_round.saturating_add(1)) {
+            self.keep_future_proposal(context, current_round, proposal);
             return Ok(false);
         }
         let Some(signer) = self.find_signer(context, proposal)? else {

@@ -81,8 +81,15 @@ impl Replica {
             if sender.is_none_or(|sender| sender == signer) {
                 self.record_claim(peer, height.saturating_sub(if may_be_early { 2 } else { 1 }), round, None);
             }
-            // C4: nothing is allocated for a slot that this node may never reach.
+            // C4: no votes are counted for a slot that this node may never reach.
             if self.consensus.is_future_slot(height, round) {
+                // C21: the deferred message ends with its connection.
+                if let Message::Proposal { proposal, .. } | Message::Vote { proposal: Some(proposal), .. } = &message
+                    && sender.is_some()
+                    && (proposal.height, proposal.round) == (height, round)
+                {
+                    self.evidence.keep_future_proposal(&self.context, self.consensus.get_round(), proposal);
+                }
                 if let Some(state) = self.context.peers.get_mut(&peer).filter(|_| sender.is_some()) {
                     state.defer_message(message);
                 }

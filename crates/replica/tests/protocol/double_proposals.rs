@@ -1,9 +1,12 @@
 //! Every proposal that a validator sees reaches its peers, so that a second one becomes evidence (C21).
 
 use qledger_replica::{Effect, Event};
-use qledger_types::{Message, Operation, Proposal, Signed, StoredProposal, ValidatorId};
+use qledger_types::testing::derive_validator_key;
+use qledger_types::{Hash, Message, Operation, Proposal, ProposalState, Signable, Signed, StoredProposal, ValidatorId};
 
-use crate::fixture::{BOOT_UNIX_MS, Fixture, Options, build_empty_block};
+use crate::fixture::{
+    BOOT_UNIX_MS, CHAIN_ID, Fixture, Options, build_empty_block, build_nil_prevote, get_validator_key,
+};
 
 fn boot_validator(validator: ValidatorId) -> Fixture {
     let mut fixture = Fixture::boot_validator(validator, Options::default());
@@ -167,4 +170,66 @@ fn long_halt_evicts_delivered_proposals_first() {
     witness.enter_round(1102);
     let stored = take_stored_proposals(&mut witness);
     assert_eq!((stored.len(), &stored[0].proposal), (1024, &undelivered));
+}
+
+fn sign_proposal(height: u64, round: u32, proposer: ValidatorId, byte: u8) -> Signed<Proposal> {
+    let proposal = Proposal { height, round, proposer, block_hash: Hash([byte; 32]) };
+    proposal.sign(&CHAIN_ID, &derive_validator_key(proposer))
+}
+
+#[test]
+fn test_bug_415_proposal_of_a_future_height_outlives_its_connection_a_flood_and_a_restart() {
+    let mut peer = boot_validator(0);
+    let blocks = [1, 2].map(|time_ms| {
+        let block = build_empty_block(&peer.tip, 0, time_ms);
+        let message = peer.build_proposal(&block);
+        peer.fetch_block(block.clone());
+        (block, message)
+    });
+    let Message::Proposal { proposal: finalized, .. } = &blocks[1].1 else { unreachable!() };
+    let (offender, block) = (finalized.proposer, blocks[1].0.clone());
+    let second = sign_proposal(2, 0, offender, 1);
+    let vote = build_nil_prevote(1, 2).sign(&CHAIN_ID, &derive_validator_key(1));
+    let messages = [
+        Message::Proposal { proposal: second.clone(), block: block.clone(), justification: None },
+        Message::Vote { vote, proposal: Some(second.clone()) },
+        Message::LateProposal(second.clone()),
+    ];
+    for (message, has_restarted) in messages.iter().flat_map(|message| [(message, false), (message, true)]) {
+        let mut witness = boot_validator(2);
+        witness.deliver_message(1, message.clone());
+        for height in 3..100 {
+            witness.deliver_message(1, Message::LateProposal(sign_proposal(height, 0, offender, 1)));
+        }
+        witness.deliver_event(Event::PeerDisconnected(get_validator_key(1)));
+        if has_restarted {
+            witness = restart_witness(witness);
+        }
+        blocks.iter().for_each(|(block, _)| witness.fetch_block(block.clone()));
+        assert!(list_resend_receivers(&mut witness, &second).contains(&0));
+        witness.deliver_message(0, Message::LateProposal(finalized.clone()));
+        assert!(matches!(witness.get_status().pending_operations[..], [Operation::Evidence(_)]));
+    }
+}
+
+#[test]
+fn test_bug_415_proposal_of_a_height_that_a_state_sync_skipped_is_resent() {
+    let (mut witness, proposal) = (boot_validator(2), sign_proposal(5, 0, 1, 1));
+    witness.deliver_message(1, Message::LateProposal(proposal.clone()));
+    witness.tip.height = 100;
+    assert_eq!(list_resend_receivers(&mut restart_witness(witness), &proposal), [0, 1, 3]);
+}
+
+#[test]
+fn test_bug_706_undelivered_proposal_is_not_evicted_by_those_of_other_proposers() {
+    let build_stored = |round, proposer| StoredProposal {
+        proposal: sign_proposal(1, round, proposer, 1),
+        signer: get_validator_key(proposer),
+        state: ProposalState::Undelivered,
+    };
+    let proposals = Vec::from_iter((0..1100).map(|round| build_stored(round, u16::from(round > 0))));
+    let mut witness = Fixture::boot_validator(2, Options { proposals, ..Options::default() });
+    witness.enter_round(2000);
+    let stored = take_stored_proposals(&mut witness);
+    assert_eq!((stored.len(), &stored[0]), (1024, &build_stored(0, 0)));
 }

@@ -5,14 +5,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use qledger_quorum::is_supermajority;
-use qledger_types::{Certificate, Height, Message, Proposal, Round, StoredProposal, ValidatorId};
+use qledger_types::{Certificate, Height, Message, Proposal, ProposalState, Round, StoredProposal, ValidatorId};
 
 use super::MAX_PENDING_LOADS;
+use super::future::FutureProposals;
 use crate::context::Context;
 use crate::outbox::Outbox;
 use crate::{Effect, Timer};
 
-/// Beyond this, the oldest delivered proposal is evicted, or else the oldest one.
+/// Beyond this, the oldest delivered proposal is evicted, or else the oldest one of the proposer with the most.
 const MAX_LOST_COUNT: usize = 1024;
 const RESEND_INTERVAL_MS: u64 = 1000;
 
@@ -28,11 +29,19 @@ struct Entry {
     is_new: bool,
 }
 
+impl Entry {
+    fn is_delivered(&self) -> bool {
+        self.stored.state == ProposalState::Delivered
+    }
+}
+
 #[derive(Default)]
 pub(super) struct ProposalStore {
     /// Written for every block, so it is kept apart from the much longer `lost`.
     current: BTreeMap<Slot, Entry>,
     lost: BTreeMap<Slot, Entry>,
+    /// Written with `current`.
+    pub future: FutureProposals,
     /// `None` while all of `lost` is delivered.
     next_resend_ms: Option<u64>,
 }
@@ -76,19 +85,32 @@ impl ProposalStore {
             must_store_lost = true;
         }
         while self.lost.len() > MAX_LOST_COUNT {
-            if self.lost.extract_if(.., |_, entry| entry.stored.is_delivered).next().is_none() {
-                self.lost.pop_first();
-            }
+            self.evict_lost_proposal();
         }
         if self.next_resend_ms.is_some_and(|time_ms| outbox.timers.poll_timer(Timer::ProposalResend, time_ms)) {
             must_store_lost |= self.mark_delivered(context);
             self.resend_proposals(context, outbox);
         }
         // A node that catches up finalizes each proposal in the step that receives it, and writes nothing here.
-        if must_store_lost || self.current.values().any(|entry| entry.is_new && !entry.is_finalized) {
+        let has_new_future = std::mem::take(&mut self.future.has_unstored);
+        if must_store_lost || has_new_future || self.current.values().any(|entry| entry.is_new && !entry.is_finalized) {
             self.current.values_mut().for_each(|entry| entry.is_new = false);
             let lost = must_store_lost.then(|| list_stored(&self.lost));
-            outbox.push_effect(Effect::StoreProposals { current: list_stored(&self.current), lost });
+            let mut current = list_stored(&self.current);
+            current.extend(self.future.list_stored().cloned());
+            outbox.push_effect(Effect::StoreProposals { current, lost });
+        }
+    }
+
+    fn evict_lost_proposal(&mut self) {
+        if self.lost.extract_if(.., |_, entry| entry.is_delivered()).next().is_none() {
+            let mut counts = BTreeMap::<ValidatorId, usize>::new();
+            for entry in self.lost.values() {
+                let count = counts.entry(entry.stored.proposal.proposer).or_default();
+                *count = count.saturating_add(1);
+            }
+            let proposer = counts.into_iter().max_by_key(|(_, count)| *count).map(|(proposer, _)| proposer);
+            self.lost.extract_if(.., |_, entry| Some(entry.stored.proposal.proposer) == proposer).next();
         }
     }
 
@@ -96,18 +118,19 @@ impl ProposalStore {
     /// compared both proposals of a slot. Two sets with a third of the stake each need not.
     fn mark_delivered(&mut self, context: &Context) -> bool {
         let (membership, mut has_changed) = (context.get_membership(), false);
-        for entry in self.lost.values_mut().filter(|entry| !entry.stored.is_delivered) {
+        for entry in self.lost.values_mut().filter(|entry| !entry.is_delivered()) {
             entry.holders.extend(context.validator);
             let stake = membership.sum_validator_stakes(entry.holders.iter().copied());
-            entry.stored.is_delivered = is_supermajority(stake, membership.sum_stake());
-            has_changed |= entry.stored.is_delivered;
+            if is_supermajority(stake, membership.sum_stake()) {
+                (entry.stored.state, has_changed) = (ProposalState::Delivered, true);
+            }
         }
         has_changed
     }
 
     /// Sends each peer as many proposals as it compares with its disk at once, oldest first.
     fn resend_proposals(&mut self, context: &Context, outbox: &mut Outbox) {
-        let pending = Vec::from_iter(self.lost.values().filter(|entry| !entry.stored.is_delivered));
+        let pending = Vec::from_iter(self.lost.values().filter(|entry| !entry.is_delivered()));
         for (peer, validator, _) in context.peers.list_validators() {
             for entry in pending.iter().filter(|entry| !entry.holders.contains(&validator)).take(MAX_PENDING_LOADS) {
                 outbox.send_message(peer, Message::LateProposal(entry.stored.proposal.clone()));
