@@ -7,12 +7,10 @@ from cluster import Cluster
 from cluster_operations import add_observer
 from devnet_process import find_program
 from polling import wait_for_value
-from regression import check_regression, mark_known_bug
 
 OBSERVER, SAMPLE_COUNT = 4, 100
 
 
-@mark_known_bug(822)
 def test_bug_822_stalling_source_does_not_make_an_observer_unready():
     with Cluster(interval_ms=100) as cluster:
         add_observer(cluster, OBSERVER)
@@ -33,5 +31,4 @@ def test_bug_822_stalling_source_does_not_make_an_observer_unready():
         for _ in range(SAMPLE_COUNT):
             time.sleep(random.uniform(0, 0.5))
             unready_count += not cluster.is_ready(OBSERVER)
-        with check_regression():
-            assert unready_count <= SAMPLE_COUNT / 4
+        assert unready_count <= SAMPLE_COUNT / 4

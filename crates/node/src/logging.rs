@@ -69,6 +69,7 @@ pub fn log_report(node: &Node, report: &Report) {
         Report::RoundFailed { height, round, proposer, cause, duration_ms } => {
             info!(height, round, proposer, cause = cause.get_label(), duration_ms, "round ended without a decision");
         }
+        Report::StalledSource { peer } => warn!(%peer, "a validator claimed a block and did not send it in time"),
         Report::CaughtUp { height, is_abstaining } => info!(height, is_abstaining, "caught up with the network"),
         // C19 and C20: every validator of a new network starts without a signing record.
         Report::Rejoined { height: height @ 1, round } => {

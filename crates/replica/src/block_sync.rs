@@ -12,7 +12,7 @@ use qledger_types::{Certificate, FinalizedBlock, Height, PublicKey, Registry};
 
 use crate::context::Context;
 use crate::outbox::Outbox;
-use crate::{Effect, Timer};
+use crate::{Effect, Report, Timer};
 
 /// Heights requested or buffered at once.
 const FETCH_WINDOW: u64 = 8;
@@ -48,6 +48,10 @@ pub(crate) struct BlockSync {
     unavailable_since_ms: Option<u64>,
     /// How long each validator took to send its latest block, or has failed to. A reconnection does not reset it.
     reply_times_ms: BTreeMap<PublicKey, u64>,
+    /// The validators whose latest request failed after `HEDGE_DELAY_MS`, or lost to a later one. A reconnection keeps them.
+    stalled: BTreeSet<PublicKey>,
+    /// Those of `stalled` that are not reported yet.
+    unreported: Vec<PublicKey>,
     /// No block is requested from a connected peer before this time.
     backoff_ends_ms: BTreeMap<PublicKey, u64>,
     /// The earliest time of the next state sync. `u64::MAX` during one.
@@ -85,6 +89,13 @@ impl BlockSync {
         }
     }
 
+    fn record_stall(&mut self, context: &Context, peer: PublicKey) {
+        if context.peers.get_validator_id(&peer).is_some() && self.stalled.insert(peer) {
+            self.unreported.push(peer);
+            self.stalled.retain(|key| context.peers.get_validator_id(key).is_some());
+        }
+    }
+
     /// A peer's latest reply includes its queue, so a busy one loses requests to the others.
     fn estimate_reply_ms(&self, context: &Context, peer: &PublicKey) -> u64 {
         let reply_ms = self.reply_times_ms.get(peer).copied().unwrap_or_else(|| {
@@ -108,6 +119,17 @@ impl BlockSync {
         let elapsed_ms = context.now.monotonic_ms.saturating_sub(request_ms);
         if reply.is_some() || elapsed_ms > self.estimate_reply_ms(context, &peer) {
             self.record_reply_time(context, peer, request_ms);
+        }
+        if reply.is_some() {
+            self.stalled.remove(&peer);
+            // Only a comparison tells a stalled peer from a large block on a slow link.
+            for (other, other_request_ms) in self.requests.get(&height).cloned().unwrap_or_default() {
+                if other_request_ms.saturating_add(HEDGE_DELAY_MS) <= request_ms {
+                    self.record_stall(context, other);
+                }
+            }
+        } else if elapsed_ms >= HEDGE_DELAY_MS {
+            self.record_stall(context, peer);
         }
         match reply {
             Some(finalized) => _ = self.fetched.entry(height).or_insert((peer, finalized)),
@@ -160,6 +182,7 @@ impl BlockSync {
         decision: Option<&Certificate>,
         own_progress_ms: u64,
     ) {
+        self.unreported.drain(..).for_each(|peer| outbox.push_report(Report::StalledSource { peer }));
         let height = context.get_height();
         if self.claim_bound >= height {
             self.claim_bound = context.peers.list_all().map(|(_, peer)| peer.finalized_height).max().unwrap_or(0);
@@ -189,23 +212,31 @@ impl BlockSync {
             return;
         }
         let requests = self.requests.entry(height).or_default();
-        // An observer's stalled request must not delay a request to a validator.
-        let to_validators = requests.iter().filter(|(key, _)| context.peers.get_validator_id(key).is_some());
-        let hedge_time_ms = to_validators.map(|(_, time_ms)| time_ms.saturating_add(HEDGE_DELAY_MS)).max().unwrap_or(0);
-        if requests.len() >= MAX_REQUESTS_PER_HEIGHT
-            || !outbox.timers.poll_timer(Timer::BlockRequestHedge, hedge_time_ms)
-        {
+        let mut is_request_due = |counts_stalled: bool| {
+            let counted = requests.iter().filter(|(key, _)| counts_stalled || !self.stalled.contains(key));
+            // An observer's stalled request must not delay a request to a validator.
+            let to_validators = counted.clone().filter(|(key, _)| context.peers.get_validator_id(key).is_some());
+            let hedge_time_ms = to_validators.map(|(_, time_ms)| time_ms.saturating_add(HEDGE_DELAY_MS)).max();
+            counted.count() < MAX_REQUESTS_PER_HEIGHT
+                && outbox.timers.poll_timer(Timer::BlockRequestHedge, hedge_time_ms.unwrap_or(0))
+        };
+        // Nor must one to a stalled validator, which may claim each height before any other does.
+        if !is_request_due(false) {
             return;
         }
+        let is_any_request_due = is_request_due(true);
         // A later height's reply is buffered unverified, at up to 128 MiB.
-        let may_ask_observer = requests.keys().all(|key| context.peers.get_validator_id(key).is_some())
+        let may_ask_observer = is_any_request_due
+            && requests.keys().all(|key| context.peers.get_validator_id(key).is_some())
             && (context.validator.is_none() || height == context.tip.height.saturating_add(1));
         for (peer, request_ms) in requests.clone() {
             if context.now.monotonic_ms >= request_ms.saturating_add(HEDGE_DELAY_MS) {
                 self.record_reply_time(context, peer, request_ms);
             }
         }
-        let (holders, are_validators) = self.poll_preferred_holders(context, outbox, decision, height);
+        // Its requests for later heights would only take the transfer budget (Y13).
+        let may_ask_stalled = is_any_request_due && height == context.get_height();
+        let (holders, are_validators) = self.poll_preferred_holders(context, outbox, decision, height, may_ask_stalled);
         if let Some(peer) = outbox.select_peer(&holders).filter(|_| are_validators || may_ask_observer) {
             self.requests.entry(height).or_default().insert(peer, context.now.monotonic_ms);
             if are_validators {
@@ -224,6 +255,7 @@ impl BlockSync {
         outbox: &mut Outbox,
         decision: Option<&Certificate>,
         height: Height,
+        may_ask_stalled: bool,
     ) -> (Vec<PublicKey>, bool) {
         // The signers of a certificate are about to hold its block, although they have not said so yet.
         let decision = decision.filter(|decision| decision.height == height);
@@ -239,6 +271,7 @@ impl BlockSync {
         for (key, peer) in claimants.filter(|(key, _)| requests.is_none_or(|requests| !requests.contains_key(key))) {
             let validator = context.peers.get_validator_id(key);
             if (peer.finalized_height >= height || validator.is_some_and(is_signer))
+                && (may_ask_stalled || !self.stalled.contains(key))
                 && outbox
                     .timers
                     .poll_timer(Timer::BlockRequestBackoff, self.backoff_ends_ms.get(key).copied().unwrap_or(0))

@@ -372,6 +372,10 @@ pub enum Report {
         peer: PublicKey,
         reason: String,
     },
+    /// The validator `peer` left a block request unanswered. It is reported again only after it has sent a block.
+    StalledSource {
+        peer: PublicKey,
+    },
     /// A round ended without a decision.
     RoundFailed {
         height: Height,

@@ -210,6 +210,7 @@ impl World {
                 Counter::InvalidInputRejected
             }
             Report::RoundFailed { cause: qledger_replica::FailureCause::Dispute, .. } => Counter::RoundDeadlocked,
+            Report::StalledSource { .. } => return Ok(()),
             Report::RoundFailed { .. } => Counter::RoundFailed,
             Report::CaughtUp { height, is_abstaining } => {
                 self.check_caught_up(node, height)?;

@@ -170,3 +170,23 @@ fn state_is_installed_only_above_the_tip() {
     assert!(matches!(fixture.receive_state(Some(64))[..], [Effect::DiscardState]));
     assert!(matches!(fixture.receive_state(Some(65))[..], [Effect::InstallState]));
 }
+
+#[test]
+fn test_bug_822_request_to_a_stalled_validator_delays_no_other_request() {
+    let mut fixture = Fixture::new(&[0], 1000);
+    let [staller, source] = [0, 1].map(|id| fixture.context.get_key(id));
+    let block = build_unverified_block(&fixture.context);
+    assert_eq!(fixture.request_blocks(0).len(), FETCH_WINDOW as usize);
+    for height in 1..=2 * FETCH_WINDOW {
+        // The staller is asked first, because it is the only claimant.
+        let time_ms = HEDGE_DELAY_MS + 10 * height;
+        let early_requests = fixture.request_blocks(time_ms);
+        assert_eq!(early_requests, Vec::from_iter((height > FETCH_WINDOW).then_some((height, staller))));
+        fixture.context.peers.get_mut(&source).unwrap().record_position(height, 0, None);
+        assert_eq!(fixture.request_blocks(time_ms + 1), [(height, source)]);
+        fixture.block_sync.receive_fetched_block(&fixture.context, source, height, Some(block.clone()));
+        assert_eq!(fixture.block_sync.unreported, Vec::from_iter((height == 1).then_some(staller)));
+        Arc::make_mut(&mut fixture.context.tip).height = height;
+        fixture.block_sync.start_height(height + 1);
+    }
+}
