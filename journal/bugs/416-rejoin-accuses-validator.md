@@ -8,6 +8,14 @@ A model tester found it on 04284e4. A validator lost its disk, rejoined with a p
 
 It also announces the permit, and honest nodes then drop its double votes of those heights. Double proposals remain evidence (P5). The permit is in no block, so a Byzantine proposer that holds both votes can still record them.
 
-**Test.** `test_bug_416_*` in `crates/replica/tests/protocol/operator_commands.rs` and `testing/regressions`. The original case failed again with the programs of 04284e4.
+**Open.** Both remaining cases were examined again, by argument.
+
+| Option | Why it was not taken |
+|---|---|
+| Voters refuse a block with excused votes | A Byzantine operator gives its evidence to the proposers and its permit to the others. It can then fail every round, with a new permit each time |
+| Record the permit on chain | The Byzantine proposer can come first. Evidence would also have to wait until an honest proposer has had a turn. That should work, and needs a new consensus version |
+| Never propose at that height | The chain halts for good if every connected validator has rejoined. Any round may have been signed, and only a lost record could say which |
+
+**Test.** `test_bug_416_*` in `crates/replica/tests/protocol/operator_commands.rs` and `testing/regressions`. An expected panic there shows the open case of the votes. The original case failed again with the programs of 04284e4.
 
 **Cost.** If all validators rejoin with a permit, the first block takes one more round per validator. The mesh has a new message, with which a Byzantine operator can also keep its double votes off the chain.

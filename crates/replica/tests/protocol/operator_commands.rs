@@ -157,3 +157,18 @@ fn test_bug_416_own_operators_permit_excuses_the_double_votes_of_its_height() {
         assert_eq!(fixture.get_status().pending_operations.len(), expected_count);
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue 416")]
+fn test_bug_416_block_with_excused_double_votes_gets_no_prevote_for_its_value() {
+    let mut fixture = Fixture::boot_validator(2, Options::default());
+    fixture.complete_recovery();
+    fixture.deliver_message(0, Message::Rejoin(sign_rejoin(0, 0, 1)));
+    let [first, second] =
+        [Choice::Nil, Choice::Failed(Hash::ZERO)].map(|choice| Box::new(sign_vote(0, 0, Phase::Prevote, choice)));
+    let operations = vec![qledger_types::Operation::Evidence(Evidence::DoubleVote { first, second })];
+    let body = qledger_types::Body { operations, ..Default::default() };
+    fixture.deliver_proposal(&crate::fixture::build_block(&fixture.tip, 2, fixture.now.unix_ms, body));
+    let choice = fixture.take_votes()[0].choice;
+    assert!(!matches!(choice, Choice::Value(_)), "known issue 416");
+}
