@@ -90,7 +90,11 @@ def check_audit(network: Network) -> None:
     assert f"The audit passed: heights 1 to {last_height}," in output
     assert "2 settled, 0 rejected" in output
     arguments = ["audit", "nodes/0/node.toml", "--from-height=100", "--to-height=200", "--progress-file=progress"]
+    # Every range passes before the trusted header fails the audit, so the progress file remains.
+    output = network.run_command(*arguments, f"--trusted-header=201:{'1' * 64}", expected_status=1)
+    assert "expected the trusted header" in output and "passed in an earlier run" not in output
     output = network.run_command(*arguments)
+    assert "to 200 passed in an earlier run" in output
     assert 1 < int(re.findall(r"The audit passed: heights (\d+) to 200,", output)[0]) <= 100
     assert "passed in an earlier run" not in network.run_command(*arguments)
 

@@ -10,8 +10,12 @@ from functools import partial
 from itertools import product
 from typing import Any
 
+import httpx
+
 from devnet_process import wait_until
-from qledger import OpenAccount, Payment, Rejected, Transfer
+from faulty_nodes import append_to_lane
+from polling import wait_for_value
+from qledger import Action, Cancel, OpenAccount, Payment, Rejected, Transaction, Transfer, sign_transaction
 from qledger.commitments import compute_hash
 from signing_paths import AMOUNT, RECIPIENT, WINDOW_BLOCKS, Order, run_pay
 from signing_scenario import SHORT_TIMEOUT_S, Case, Record, Scenario
@@ -21,17 +25,58 @@ retry_rejected = partial(run_pay, options="--retry-rejected")
 pay_correction = partial(run_pay, recipient=RECIPIENT + 1)
 
 
-def send_rejected_marker_and_row(scenario: Scenario, order: Order) -> None:
-    """Send what `pay` of release d329190 sent for the order's file (K22, K23)."""
+def derive_batch_values(order: Order) -> tuple[int, bytes, bytes, bytes]:
+    """The digest of the order's file, and the references of its marker, its fence and its row's generation 0."""
     batch_id = struct.pack("<I", 32) + order.reference.hex().encode()
     row_id = struct.pack("<IIQI", order.sender, RECIPIENT, AMOUNT, 0)
     digest = int.from_bytes(compute_hash(0x33, struct.pack("<I", 1) + row_id + b"\0")[:8], "little")
-    for reference, action in (
-        (compute_hash(0x32, batch_id), Transfer(order.sender, digest)),
-        (compute_hash(0x31, batch_id + row_id + bytes(4)), Transfer(RECIPIENT, AMOUNT)),
-    ):
-        outcome = scenario.client.send_payment(order.key, Payment(order.sender, reference[:16], action))
+    marker, fence = (compute_hash(0x32, batch_id + suffix)[:16] for suffix in (b"", b"\1"))
+    return digest, marker, fence, compute_hash(0x31, batch_id + row_id + bytes(4))[:16]
+
+
+def send_rejected_marker_and_row(scenario: Scenario, order: Order) -> None:
+    """Send what `pay` of release d329190 sent for the order's file (K22, K23)."""
+    digest, marker, _, row = derive_batch_values(order)
+    for reference, action in (marker, Transfer(order.sender, digest)), (row, Transfer(RECIPIENT, AMOUNT)):
+        outcome = scenario.client.send_payment(order.key, Payment(order.sender, reference, action))
         assert isinstance(outcome, Rejected), outcome
+
+
+@contextmanager
+def withhold_row_of_04284e4(scenario: Scenario, order: Order) -> Iterator[None]:
+    """Act as `pay` of release 04284e4 from which a node hides both rejections (K25).
+
+    It settles a marker, and signs generation 0 with that bound unless a fence is at or below it. The row reaches a
+    lane when the context exits.
+    """
+    (digest, marker_reference, fence_reference, row_reference), client = derive_batch_values(order), scenario.client
+
+    def sign_after(height: int, action: Action, **options: Any) -> Transaction:
+        return sign_transaction(
+            client.chain_id, order.key, order.sender, action, height + WINDOW_BLOCKS, unused_through=height, **options
+        )
+
+    def wait_for_result(transaction: Transaction) -> Any:
+        """Return the receipt, or None if `transaction` expired."""
+        append_to_lane(scenario.devnet, transaction.data)
+        url = f"{scenario.devnet.urls[0]}/v1/transactions/{transaction.id.hex()}"
+
+        def get_final_answer() -> Any:
+            answer = httpx.get(url, trust_env=False, timeout=60).json()
+            return (answer.get("receipt") or answer.get("height", 0) > transaction.list_heights()[-1]) and answer
+
+        return wait_for_value(get_final_answer).get("receipt")
+
+    def send_marker() -> Any:
+        height = client.get_latest_header().height
+        return wait_for_result(sign_after(height, Cancel(), reference=marker_reference, deadline_ms=1 << 63 | digest))
+
+    marker_height = wait_for_value(send_marker)["height"]
+    client.get_latest_header()
+    fence = client.find_payment(order.sender, fence_reference)
+    yield
+    if fence is None or fence.height > marker_height:
+        wait_for_result(sign_after(marker_height, Transfer(RECIPIENT, AMOUNT), reference=row_reference))
 
 
 @contextmanager
@@ -78,7 +123,7 @@ def race_rejected_row(scenario: Scenario, origin: str, variant: str) -> Case:
     assert "1 rejected" in record.outputs[0], record
     scenario.settle_version_1(Transfer(order.sender, 100))
     yield
-    path = pay_correction if variant.startswith("concurrent correction") else retry_rejected
+    path = pay_correction if "correction" in variant else retry_rejected
     if variant == "stale journal":
         assert scenario.run_attempt(retry_rejected, order).status == "Settled", order
         assert run_with_journal(pay_correction, nodes="lying,dead").status == "OutcomeUnknown", order
@@ -92,6 +137,13 @@ def race_rejected_row(scenario: Scenario, origin: str, variant: str) -> Case:
         with withhold_row(partial(run_with_journal, path)):
             run_copy_beside_dead_node()
         record = run_with_journal(path)
+    elif variant.endswith("during a copy of 04284e4"):
+        with withhold_row_of_04284e4(scenario, order):
+            record = run_with_journal(path)
+    elif variant.endswith("before a copy of 04284e4"):
+        record = run_with_journal(path)
+        with withhold_row_of_04284e4(scenario, order):
+            pass
     elif variant == "only a lying node":
         # Outside the fault model, but the rejected generation has settled before the retry starts.
         assert run_copy("lying").status == "Settled", order
@@ -115,4 +167,6 @@ def list_race_cases(scenario: Scenario) -> list[Case]:
     pairs = [*product(("settled marker", "rejected marker"), variants), ("other senders", "concurrent retry")]
     pairs += [("settled marker", "stale journal"), ("settled marker", "only a lying node")]
     pairs += [("settled marker", f"concurrent {action}, late marker") for action in ("retry", "correction")]
+    for action, timing in product(("retry", "correction"), ("during", "before")):
+        pairs.append(("rejected marker", f"{action} {timing} a copy of 04284e4"))
     return [race_rejected_row(scenario, *pair) for pair in pairs]

@@ -76,7 +76,9 @@ class Attempt:
         return Payment(self.order.sender, self.order.reference, Transfer(RECIPIENT, AMOUNT), created_at=self.created_at)
 
     def build_group(self) -> Group:
-        return Group(self.order.reference, [Leg(self.order.sender, RECIPIENT, AMOUNT)], created_at=self.created_at)
+        legs = [Leg(self.order.sender, RECIPIENT, AMOUNT)]
+        legs += [Leg(sender, RECIPIENT, 1) for sender in self.order.other_senders]
+        return Group(self.order.reference, legs, created_at=self.created_at)
 
     def record_outcomes(self, outcomes: Sequence[Outcome]) -> str:
         self.outputs += map(repr, outcomes)
@@ -106,7 +108,8 @@ def run_pay(attempt: Attempt, options: str = "", recipient: int = RECIPIENT, pro
 
 def run_group_send(attempt: Attempt) -> str:
     attempt.write_rows()
-    return attempt.run_command(f"group send rows.csv --reference={{reference}} --total={AMOUNT} {{key}} {{time}}")
+    total = AMOUNT + len(attempt.order.other_senders)
+    return attempt.run_command(f"group send rows.csv --reference={{reference}} --total={total} {{key}} {{time}}")
 
 
 def run_group_steps(attempt: Attempt) -> str:

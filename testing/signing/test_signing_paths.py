@@ -21,7 +21,7 @@ import pytest
 from devnet_keys import GenesisAccountKey
 from devnet_process import find_program, run_command, run_devnet, wait_until
 from faulty_nodes import PRUNED_INDEX, SUBMISSION_PATH, append_to_lane, run_pruned_node
-from qledger import Client, JoinMember, Payment, RotateKey, SecretKey, Transfer
+from qledger import Client, JoinMember, OpenAccount, Payment, RotateKey, SecretKey, Transfer
 from qledger.commitments import compute_hash
 from row_races import list_race_cases, retry_rejected
 from signing_paths import (
@@ -64,6 +64,28 @@ def retry_after_window(scenario: Scenario, name: str) -> Case:
     assert record.status == "Settled", record
     yield
     retry_paid_order(scenario, ALL_PATHS[name], order)
+
+
+def retry_group_of_several_senders(scenario: Scenario, name: str) -> Case:
+    order = scenario.create_order(f"{name} with three senders")
+    opening = OpenAccount(order.key.public_key, 10)
+    order.other_senders = [scenario.settle_version_1(opening).recipient or 0 for _ in range(2)]
+    yield
+    assert (record := scenario.run_attempt(PAYING_PATHS[name], order)).status == "Settled", record
+    yield
+    retry_paid_order(scenario, PAYING_PATHS[name], order)
+    assert [scenario.client.get_account(sender).balance for sender in order.other_senders] == [9, 9], order
+
+
+def cancel_paid_file(scenario: Scenario) -> Case:
+    """`pay --cancel` must report the row as settled, and leave no cancel that a later run takes as its result."""
+    order = scenario.create_order("pay --cancel of a paid row")
+    yield
+    assert (record := scenario.run_attempt(run_pay, order)).status == "Settled", record
+    yield
+    retry_paid_order(scenario, partial(run_pay, options="--cancel"), order)
+    assert (record := scenario.run_attempt(retry_rejected, order)).status == "Settled", record
+    assert scenario.count_debits(order) == 1, order
 
 
 def retry_after_upgrade(scenario: Scenario, name: str) -> Case:
@@ -232,6 +254,15 @@ def run_scenario(directory: Path, *rule_options: str) -> Iterator[Scenario]:
         yield Scenario(devnet, client, directory)
 
 
+def upgrade_rules(scenario: Scenario, rule_version: int) -> None:
+    upgrade = [str(find_program("qledger")), "upgrade", f"--devnet={scenario.devnet.directory}", WINDOW_OPTION]
+    upgrade.append(f"--rule-version={rule_version}")
+    # It is refused until every executor has imported the state.
+    wait_until(lambda: subprocess.run(upgrade).returncode == 0)
+    height = scenario.client.get_latest_header().height
+    wait_until(lambda: scenario.client.get_latest_header().height > height + 2)
+
+
 def wait_until_results_are_dropped(scenario: Scenario) -> None:
     height = scenario.client.get_latest_header().height
     wait_until(lambda: scenario.client.get_latest_header().height > height + WINDOW_BLOCKS, 180)
@@ -272,15 +303,25 @@ def test_no_path_debits_an_order_twice_across_the_upgrade(tmp_path: Path, rule_v
             cases.append(retry_previous_client(scenario, program))
         failures = advance_cases(cases, 16)
 
-        upgrade = [str(find_program("qledger")), "upgrade", f"--devnet={scenario.devnet.directory}", WINDOW_OPTION]
-        upgrade.append(f"--rule-version={rule_version}")
-        # It is refused until every executor has imported the state.
-        wait_until(lambda: subprocess.run(upgrade).returncode == 0)
-        height = scenario.client.get_latest_header().height
-        wait_until(lambda: scenario.client.get_latest_header().height > height + 2)
+        upgrade_rules(scenario, rule_version)
         failures += advance_cases(cases, 8)
         wait_until_results_are_dropped(scenario)
         failures += advance_cases(cases, len(cases))
+    assert not failures, "\n".join(failures)
+
+
+@pytest.mark.parametrize("rule_version", [2, 3])
+def test_no_race_debits_an_order_twice_just_after_the_upgrade(tmp_path: Path, rule_version: int) -> None:
+    with run_scenario(tmp_path, "--rule-version=1") as scenario:
+        race_cases = list_race_cases(scenario)
+        lookup_cases = [repeat_member_commands(scenario), cancel_paid_file(scenario)]
+        lookup_cases += [retry_group_of_several_senders(scenario, name) for name in ("group send", "send_group")]
+        failures = advance_cases(race_cases + lookup_cases, 16)
+        upgrade_rules(scenario, rule_version)
+        failures += advance_cases(race_cases + lookup_cases, 6)
+        wait_until_results_are_dropped(scenario)
+        failures += advance_cases(race_cases, 10)
+        failures += advance_cases(race_cases + lookup_cases, len(race_cases + lookup_cases))
     assert not failures, "\n".join(failures)
 
 

@@ -12,7 +12,7 @@ from pathlib import Path
 import httpx
 
 from devnet_process import wait_until
-from faulty_nodes import PRUNED_INDEX
+from faulty_nodes import PRUNED_INDEX, append_to_lane
 from qledger import Cancel, Transaction, Transfer, sign_transaction
 from qledger.transactions import MAX_LIFETIME
 from qledger.transport import encode_records
@@ -178,6 +178,18 @@ def show_superseded_cancel(scenario: Scenario, name: str, path: SigningPath) -> 
     assert record.status == "Settled", (order.name, record.outputs)
 
 
+def settle_after_cancel(scenario: Scenario) -> Case:
+    """A cancel cannot stop a withheld body of version 1, so that later settlement becomes the order's result."""
+    order = scenario.create_order("body of version 1 after a cancel")
+    yield
+    yield
+    assert scenario.run_attempt(CANCELLING_PATHS["cancel"], order).status == "Cancelled", order
+    append_to_lane(scenario.devnet, scenario.sign_version_1(TRANSFER, order).data)
+    wait_until(lambda: scenario.count_debits(order) == 1)
+    record = scenario.run_attempt(partial(Attempt.run_command, command_line="payment {order}"), order)
+    assert record.status == "Settled", (order.name, record.outputs)
+
+
 def list_version_1_cases(scenario: Scenario) -> list[Case]:
     variants = ["lost journal", "stale journal"] + ["previous client"] * ("QLEDGER_PREVIOUS_PROGRAM" in os.environ)
     cases = [resume_unsent_journal(scenario, variant) for variant in variants]
@@ -190,4 +202,4 @@ def list_version_1_cases(scenario: Scenario) -> list[Case]:
         retry_with_later_creation_time(scenario, name, PAYING_PATHS[name]) for name in ("transfer", "send_payment")
     ]
     cases += [show_superseded_cancel(scenario, name, path) for name, path in CANCELLING_PATHS.items()]
-    return [*cases, resume_interrupted_copy(scenario), cancel_signed_retry(scenario)]
+    return [*cases, resume_interrupted_copy(scenario), cancel_signed_retry(scenario), settle_after_cancel(scenario)]

@@ -563,6 +563,23 @@ fn row_that_an_earlier_release_replaced_is_not_corrected_again() {
 }
 
 #[test]
+fn row_that_another_copy_closed_is_not_corrected_before_that_copy_records_its_version() {
+    let workspace = Workspace::create();
+    let (devnet, [a, b, _]) = (workspace.start_devnet(), create_machines(&workspace));
+    for machine in [&a, &b] {
+        machine.assert_pay(LARGE_ROW, "", 1, "1 rejected;");
+    }
+    // Only the version's marker has this deadline, so the row's marker settles.
+    let node = Proxy::start(&devnet, Behavior::HoldNumber(MARKER_FLAG | compute_file_digest(&[(1, 7, 950, 0)])));
+    let process = a.start_pay("1,7,950,salary", &format!("--node {}", node.url));
+    wait_until(|| node.has_held_request());
+    b.assert_pay("1,7,960,salary", "", 3, "has already replaced this row");
+    node.release_requests();
+    assert_exit(process, 0, "1 settled;");
+    workspace.assert_received(7, 950);
+}
+
+#[test]
 fn marker_between_a_rejection_and_the_fence_stops_the_next_generation() {
     let workspace = Workspace::create();
     let (devnet, [a, b, _]) = (workspace.start_devnet(), create_machines(&workspace));

@@ -107,6 +107,20 @@ async fn damaged_transitions_and_evidence_are_fetched_again_despite_a_byzantine_
 }
 
 #[tokio::test]
+async fn evidence_before_a_state_sync_is_fetched() {
+    let chain = TestChain::new(9);
+    let transport = MockTransport::new([build_honest_responder(&chain.open_server(9).await)]);
+    let synced = RunningSync::start(&transport, chain.build_sync_options(None)).wait_for_result().await;
+    let ledger = chain.install_synced(synced, 8);
+    assert_eq!(ledger.list_evidence(), []);
+    let verifier = chain.verifier.clone();
+    let task = tokio::spawn(run_backfill(transport, Arc::clone(&ledger), verifier, false));
+    wait_until(|| ledger.has_evidence(EVIDENCE_HEIGHT)).await;
+    task.abort();
+    assert_eq!(ledger.list_history_gaps(), [1..=8]);
+}
+
+#[tokio::test]
 async fn damaged_oldest_block_is_fetched_again() {
     let chain = TestChain::new(3);
     let (server, mut options) = (chain.open_server(3).await, chain.build_ledger_options());
