@@ -18,6 +18,7 @@ install_system_packages() {
   command -v faketime >/dev/null || packages+=(faketime)
   command -v pgrep >/dev/null || packages+=(procps)
   command -v strace >/dev/null || packages+=(strace)
+  command -v valgrind >/dev/null || packages+=(valgrind)
   python3 -c 'import ensurepip' 2>/dev/null || packages+=(python3-venv)
   ((${#packages[@]} == 0)) || { run_apt_get update && run_apt_get install -y --no-install-recommends "${packages[@]}"; } ||
     { echo "cannot install the Debian packages ${packages[*]}" >&2; return 1; }

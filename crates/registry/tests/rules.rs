@@ -84,6 +84,20 @@ fn evidence_jails_once_and_survives_a_key_rotation() {
 }
 
 #[test]
+fn test_bug_712_evidence_is_refused_below_its_height() {
+    let mut chain = Chain::new();
+    let [first, second] = [1, 2].map(|byte| {
+        let proposal = Proposal { height: 2, round: 0, proposer: 1, block_hash: Hash([byte; 32]) };
+        Box::new(proposal.sign(&chain.id, &derive_validator_key(1)))
+    });
+    let evidence = Operation::Evidence(Evidence::DoubleProposal { first, second });
+    let expected = OperationError::EarlyEvidence { evidence_height: 2, height: 1 };
+    assert_eq!(chain.record_operation(evidence.clone()), Err(expected));
+    chain.append_block(0, Vec::new()).unwrap();
+    chain.record_operation(evidence).unwrap();
+}
+
+#[test]
 fn a_change_needs_distinct_operators_with_a_supermajority_and_must_leave_a_quorum() {
     let mut chain = Chain::new();
     let remove = ChangeAction::RemoveValidator;

@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 from executor_process import EXECUTOR_NAMES, build_model_command
 
-from devnet_process import find_program
+from devnet_process import find_program, require_program
 from qledger_model.differential.replay import MismatchError, Step, replay_conversation
 from qledger_model.protocol import HELLO, encode_frame, encode_hello
 
@@ -101,3 +101,12 @@ def test_release_executors_match_model() -> None:
     paths = [find_program(f"qledger-executor-{name}") for name in EXECUTOR_NAMES]
     result = run_differential("--seeds", "8", *(shlex.quote(str(path)) for path in paths))
     assert result.returncode == 0, result.stderr
+
+
+def test_bug_712_release_executors_match_model_without_avx512_and_sha_instructions() -> None:
+    """Valgrind's virtual CPU has neither, so each executor selects its portable hash functions."""
+    prefix = [require_program("valgrind"), "--tool=none", "--quiet"]
+    commands = [shlex.join([*prefix, str(find_program(f"qledger-executor-{name}"))]) for name in EXECUTOR_NAMES]
+    result = run_differential("--seeds", "1", "--max-accounts", "20000", "--timeout", "300", *commands)
+    assert result.returncode == 0, result.stderr
+    assert "requests for version 3" in result.stdout

@@ -1,7 +1,8 @@
 //! Stored operations outlast a power loss that drops the blocks below their height (C21).
 
+use qledger_registry::select_proposer;
 use qledger_types::testing::{derive_operator_key, derive_validator_key};
-use qledger_types::{Body, Evidence, Hash, Height, Operation, Proposal, Rotation, Signable, ValidatorId};
+use qledger_types::{Body, Evidence, Hash, Height, Message, Operation, Proposal, Rotation, Signable, ValidatorId};
 
 use crate::fixture::{CHAIN_ID, Fixture, Options, build_block, build_empty_block};
 
@@ -25,6 +26,35 @@ fn evidence_of_a_later_height_is_checked_at_that_height() {
         fixture.fetch_block(build_empty_block(&fixture.tip, 0, fixture.now.unix_ms));
     }
     assert_eq!(fixture.get_status().pending_operations, operations[..1]);
+}
+
+#[test]
+fn test_bug_712_evidence_of_a_later_height_is_not_accepted_from_a_peer() {
+    let (mut fixture, evidence) = (Fixture::boot_validator(0, Options::default()), build_double_proposal(1, 1));
+    for _ in 1..EVIDENCE_HEIGHT {
+        fixture.deliver_message(2, Message::Operation(evidence.clone()));
+        assert_eq!(fixture.get_status().pending_operations, []);
+        fixture.fetch_block(build_empty_block(&fixture.tip, 0, fixture.now.unix_ms));
+    }
+    fixture.deliver_message(2, Message::Operation(evidence.clone()));
+    assert_eq!(fixture.get_status().pending_operations, [evidence]);
+}
+
+#[test]
+fn test_bug_712_stored_evidence_is_proposed_only_from_its_height() {
+    let operations = vec![build_double_proposal(1, 1)];
+    let mut fixture = Fixture::boot_validator(0, Options { operations: operations.clone(), ..Options::default() });
+    fixture.complete_recovery();
+    for height in 1..=EVIDENCE_HEIGHT {
+        let round = (3..).find(|round| select_proposer(&fixture.tip.registry, height, *round) == 0).unwrap();
+        fixture.take_proposed_blocks();
+        fixture.enter_round(round);
+        fixture.advance_time(1000);
+        let block = fixture.take_proposed_blocks().pop().unwrap();
+        let expected = if height < EVIDENCE_HEIGHT { &[] } else { &operations[..] };
+        assert_eq!((block.header.height, &block.body.operations[..]), (height, expected));
+        fixture.fetch_block(block);
+    }
 }
 
 #[test]
