@@ -49,3 +49,15 @@ def test_overload_is_paced_and_refused_beside_a_light_member(tmp_path: Path, nam
     assert loaded.failed_request_count == 0 and loaded.heavy_rate > 8000, loaded
     if name != "payment-file":
         assert statistics.median(loaded.refusal_times_ms) < 50
+
+
+@pytest.mark.extended("needs 16 idle cores")
+@pytest.mark.parametrize("name", ["payment-file", "bulks", "bulks-at-other-nodes"])
+def test_overload_does_not_double_the_median_latency_of_a_light_member(tmp_path: Path, name: str) -> None:
+    with run_member_devnet(tmp_path) as devnet:
+        usual = measure_light_member(devnet, SECONDS)
+        with run_overload(devnet, name, SECONDS):
+            loaded = measure_light_member(devnet, SECONDS, name)
+    print(usual, loaded)
+    assert loaded.p50_ms < 2 * usual.p50_ms, (usual, loaded)
+    assert loaded.failed_request_count == 0 and loaded.heavy_rate > 8000, loaded

@@ -51,12 +51,22 @@ def summarize_failure(output: str) -> str:
     return " ".join("; ".join(causes or output.splitlines()[-5:]).split())
 
 
-@pytest.mark.parametrize("arguments", list_run_arguments())
-def test_scenario_passes(arguments: str, capfd: pytest.CaptureFixture[str]) -> None:
+def run_scenario(arguments: str, environment: dict[str, str], capfd: pytest.CaptureFixture[str]) -> None:
     command = [str(find_program("qledger-chaos")), "run", *arguments.split(), "--short", f"--seed={SEED}"]
     # pytest captures the timeline and the verdict, and prints them after a failure.
-    exit_status = subprocess.call(command, env=build_environment(arguments.split()[0]), timeout=TIMEOUT_SECONDS)
+    exit_status = subprocess.call(command, env=environment, timeout=TIMEOUT_SECONDS)
     if exit_status != 0:
         output = "".join(capfd.readouterr())
         print(output)
         pytest.fail(f"exit status {exit_status}: {summarize_failure(output)}\n{shlex.join(command)}", pytrace=False)
+
+
+@pytest.mark.parametrize("arguments", list_run_arguments())
+def test_scenario_passes(arguments: str, capfd: pytest.CaptureFixture[str]) -> None:
+    run_scenario(arguments, build_environment(arguments.split()[0]), capfd)
+
+
+@pytest.mark.extended("needs a disk that no other test writes")
+@pytest.mark.parametrize("name", sorted(TIMED_SCENARIOS))
+def test_timed_scenario_passes_on_disk(name: str, capfd: pytest.CaptureFixture[str]) -> None:
+    run_scenario(name, dict(os.environ), capfd)

@@ -33,11 +33,22 @@ def build_fixed_clock_environment(offset: str) -> dict[str, str]:
     return build_clock_environment(Path("/dev/null")) | {"FAKETIME": offset, "FAKETIME_CACHE_DURATION": "86400"}
 
 
+def build_library(directory: Path, name: str) -> str:
+    library_path, source_path = directory / f"{name}.so", Path(__file__).with_name(f"{name}.c")
+    subprocess.run([require_program("cc"), "-shared", "-fPIC", source_path, "-o", library_path], check=True)
+    return str(library_path)
+
+
+def build_slow_sync_environment(signal_path: Path, delay_ms: int) -> dict[str, str]:
+    """Each sync takes `delay_ms` longer while `signal_path` exists. The library is built in its directory."""
+    library_path = build_library(signal_path.parent, "slow_sync")
+    return {"LD_PRELOAD": library_path, "SYNC_DELAY_PATH": str(signal_path), "SYNC_DELAY_MS": str(delay_ms)}
+
+
 def build_bad_sector_environment(directory: Path, path: Path, offset: int) -> dict[str, str]:
     """Reads of the sector at `offset` of `path` fail until it is written. The library is built in `directory`."""
-    library_path, source_path = directory / "bad_sector.so", Path(__file__).with_name("bad_sector.c")
-    subprocess.run([require_program("cc"), "-shared", "-fPIC", source_path, "-o", library_path], check=True)
-    return {"LD_PRELOAD": str(library_path), "BAD_SECTOR_PATH": str(path.resolve()), "BAD_SECTOR_OFFSET": str(offset)}
+    library_path = build_library(directory, "bad_sector")
+    return {"LD_PRELOAD": library_path, "BAD_SECTOR_PATH": str(path.resolve()), "BAD_SECTOR_OFFSET": str(offset)}
 
 
 def flip_bit(path: Path, offset: int) -> None:
@@ -55,3 +66,8 @@ def limit_memory_growth(process: subprocess.Popen[bytes], growth_mib: int) -> No
     data_kib = int(Path(f"/proc/{process.pid}/status").read_text().partition("VmData:")[2].split()[0])
     limit_bytes = (data_kib << 10) + (growth_mib << 20)
     resource.prlimit(process.pid, resource.RLIMIT_DATA, (limit_bytes, limit_bytes))
+
+
+def read_anonymous_mib(process: subprocess.Popen[bytes]) -> int:
+    assert process.poll() is None, f"the process has exited with {process.returncode}"
+    return int(Path(f"/proc/{process.pid}/status").read_text().partition("RssAnon:")[2].split()[0]) >> 10

@@ -91,3 +91,13 @@ fn standing_swap_to_a_faulty_cross_check_finalizes_no_wrong_result() {
     }
     assert!(swap_count > 0);
 }
+
+/// `QLEDGER_TEST_EXTENDED` selects the full size, which takes minutes.
+#[test]
+fn test_bug_702_large_network_finalizes_on_standing_votes() {
+    let validator_count = if std::env::var_os("QLEDGER_TEST_EXTENDED").is_some() { 320 } else { 40 };
+    let stakes = Scenario::build_loaded(0, validator_count, 0, 0).stakes;
+    let scenario = Scenario { stakes, heal_ms: 8000, ..build_scenario(0, BugKind::WrongStateRoot) };
+    let [block_count] = count_events(&scenario, [Counter::FinalizedOnStandingVotes]);
+    assert!(block_count >= 2, "{block_count} blocks were finalized on standing votes");
+}

@@ -4,6 +4,7 @@ mod client;
 mod client_creation_time;
 mod client_failover;
 mod client_former_keys;
+mod client_lookup_limit;
 mod client_state;
 mod client_timeouts;
 mod fairness;

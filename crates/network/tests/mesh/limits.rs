@@ -38,6 +38,10 @@ async fn a_full_control_queue_resets_the_session() {
         (0..10).filter(|_| sender.network.send_message(&receiver.key, Control, message.clone())).count();
     assert_eq!(accepted_count, 7);
     wait_until("a new session", || sender.get_events(&receiver) == [Connected, Disconnected, Connected]).await;
+    // The new session does not send what the closed one had queued (N4).
+    assert!(sender.network.send_message(&receiver.key, Control, "new".into()));
+    wait_until("a message", || !receiver.get_messages(&sender, Control).is_empty()).await;
+    assert!(receiver.get_messages(&sender, Control) == ["new"]);
 }
 
 #[tokio::test]

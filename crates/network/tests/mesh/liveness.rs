@@ -11,31 +11,32 @@ use crate::fixture::Event::{Connected, Disconnected};
 use crate::fixture::*;
 use crate::proxy::Proxy;
 
-/// The total time for which this thread has run or waited for a core, if the kernel reports it.
-fn read_runnable_time() -> Option<Duration> {
+/// The total time for which this thread has waited for a core, if the kernel reports it.
+fn read_run_queue_time() -> Option<Duration> {
     let statistics = std::fs::read_to_string("/proc/thread-self/schedstat").ok()?;
-    let times_ns = statistics.split(' ').take(2).map(|field| field.parse::<u64>().ok());
-    times_ns.sum::<Option<u64>>().filter(|total_ns| *total_ns > 0).map(Duration::from_nanos)
+    // A kernel without these statistics reports only zeros.
+    let wait_field = statistics.split(' ').nth(1).filter(|_| !statistics.starts_with("0 0 0"))?;
+    wait_field.parse().ok().map(Duration::from_nanos)
 }
 
 /// Sums the timer lag above 50 ms of the test's only runtime thread, which the nodes share. It is zero on an idle machine.
-/// Time in a blocking call is excluded, so that a node cannot extend its own limit with one.
+/// Only a wait for a core counts, so that a node cannot extend its own limit by a blocking call or a busy loop.
 struct LagMeter(Arc<AtomicU64>);
 
 impl LagMeter {
     fn start() -> Self {
         let (total_ms, mut previous_time) = (Arc::new(AtomicU64::new(0)), Instant::now());
         let meter = Self(Arc::clone(&total_ms));
-        let mut previous_runnable_time = read_runnable_time();
+        let mut previous_run_queue_time = read_run_queue_time();
         tokio::spawn(async move {
             loop {
                 sleep_ms(1).await;
-                let (mut gap, runnable_time) = (previous_time.elapsed(), read_runnable_time());
+                let (mut gap, run_queue_time) = (previous_time.elapsed(), read_run_queue_time());
                 previous_time += gap;
-                if let Some((start, end)) = previous_runnable_time.zip(runnable_time) {
+                if let Some((start, end)) = previous_run_queue_time.zip(run_queue_time) {
                     gap = gap.min(end - start);
                 }
-                previous_runnable_time = runnable_time;
+                previous_run_queue_time = run_queue_time;
                 total_ms.fetch_add((gap.as_millis() as u64).saturating_sub(50), Ordering::Relaxed);
             }
         });

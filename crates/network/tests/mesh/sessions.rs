@@ -111,6 +111,25 @@ async fn a_restarted_peer_connects_once_its_half_open_session_has_timed_out() {
     }
 }
 
+#[tokio::test]
+async fn test_bug_711_undelivered_messages_of_a_closed_session_are_dropped() {
+    for (receiver_index, sender_index) in [(0, 1), (1, 0)] {
+        let (receiver, old) = (Node::spawn(build_config(receiver_index)), Node::spawn(build_config(sender_index)));
+        old.connect_to(&receiver).await;
+        let guard = receiver.recorder.control_lock.write().await;
+        (0..10).for_each(|_| assert!(old.network.send_message(&receiver.key, Control, "old".into())));
+        wait_until("a blocked delivery", || receiver.network.get_statistics().received_messages == 1).await;
+        drop(old);
+
+        let new = Node::spawn(build_config(sender_index));
+        new.connect_to(&receiver).await;
+        new.network.send_message(&receiver.key, Control, "new".into());
+        drop(guard);
+        wait_until("the new message", || receiver.get_events(&new).len() >= 4).await;
+        assert_eq!(receiver.get_events(&new), [Connected, Disconnected, Connected, Message(Control, "new".into())]);
+    }
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_second_process_with_a_key_connects_only_after_the_first_has_stopped() {
     for (stable_index, shared_index) in [(0, 1), (1, 0)] {

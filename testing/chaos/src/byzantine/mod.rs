@@ -6,6 +6,7 @@ mod conflicting_requests;
 mod equivocation;
 mod flood;
 mod isolated_witness;
+mod lane_flood;
 mod power_loss;
 mod relay_loss;
 mod split_brain;
@@ -52,6 +53,10 @@ pub enum Behavior {
     /// Once the file at `signal_path` exists, receives a second block that is signed with the offender's key.
     IsolatedWitness {
         offender_config_path: PathBuf,
+        signal_path: PathBuf,
+    },
+    /// Floods the lanes while the file at `signal_path` exists.
+    LaneFlood {
         signal_path: PathBuf,
     },
     PowerLoss(PowerLoss),
@@ -111,6 +116,9 @@ pub fn run_node(config_path: &Path, behavior: Behavior) -> Result<()> {
         Behavior::IsolatedWitness { offender_config_path, signal_path } => {
             let offender = Identity::load(&Config::load(&offender_config_path)?)?;
             Arc::new(isolated_witness::IsolatedWitness::new(offender, signal_path))
+        }
+        Behavior::LaneFlood { signal_path } => {
+            Arc::new(lane_flood::LaneFlooder::new(signal_path, Identity::load(&config)?))
         }
         Behavior::PowerLoss(plan) => Arc::new(power_loss::PowerLossNode::new(plan, Identity::load(&config)?.validator)),
         Behavior::RelayLoss { proposers } => {

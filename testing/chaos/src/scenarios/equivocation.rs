@@ -29,6 +29,18 @@ fn list_records(harness: &Harness, node_index: usize) -> Result<Vec<Equivocation
 
 /// Starts the network with the group `byzantine` equivocating once. The group `second-side` gets the second block.
 pub fn run_attack(harness: &mut Harness, timing: Timing, omits_evidence: bool) -> Result<Attack> {
+    if timing == Timing::Simultaneous {
+        let byzantine = harness.list_group("byzantine");
+        let relay_loss = Behavior::RelayLoss { proposers: list_validator_ids(harness, "byzantine") };
+        for node_index in (0..harness.devnet.count_nodes()).filter(|index| !byzantine.contains(index)) {
+            harness.set_behavior(node_index, Some(&relay_loss))?;
+        }
+    }
+    run_relayed_attack(harness, timing, omits_evidence)
+}
+
+/// Like [`run_attack`], but the honest nodes are unmodified. A relayed block can then prevent the split.
+pub fn run_relayed_attack(harness: &mut Harness, timing: Timing, omits_evidence: bool) -> Result<Attack> {
     let byzantine = harness.list_group("byzantine");
     let behavior = Behavior::Equivocation(Equivocation {
         byzantine: list_validator_ids(harness, "byzantine"),
@@ -37,12 +49,6 @@ pub fn run_attack(harness: &mut Harness, timing: Timing, omits_evidence: bool) -
         omits_evidence,
     });
     byzantine.iter().try_for_each(|&node_index| harness.set_behavior(node_index, Some(&behavior)))?;
-    if timing == Timing::Simultaneous {
-        let relay_loss = Behavior::RelayLoss { proposers: list_validator_ids(harness, "byzantine") };
-        for node_index in (0..harness.devnet.count_nodes()).filter(|index| !byzantine.contains(index)) {
-            harness.set_behavior(node_index, Some(&relay_loss))?;
-        }
-    }
     let percent = harness.compute_stake_percent(byzantine.iter().copied());
     harness.log(format!("validators with {percent:.0}% of the stake are Byzantine"));
     harness.start_network()?;

@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, ensure};
 use qledger_types::Operation;
 
-use super::equivocation::{Attack, run_attack};
+use super::equivocation::{Attack, run_attack, run_relayed_attack};
 use super::{Scenario, build_cases};
 use crate::byzantine::Timing;
 use crate::harness::{Harness, NetworkPlan};
@@ -11,7 +11,7 @@ use crate::harness::{Harness, NetworkPlan};
 pub const SCENARIO: Scenario = Scenario {
     name: "split-equivocation",
     description: "a proposer sends two blocks; there is no fork, and the proof is on chain within 5 blocks",
-    list_cases: || build_cases(&["split", "late-reveal", "omitted-evidence", "collectors"]),
+    list_cases: || build_cases(&["split", "late-reveal", "omitted-evidence", "collectors", "relayed"]),
     // With the Byzantine votes, one side sees 62% of the stake for its block and the other 66%.
     plan_network: |_, _| {
         Ok(NetworkPlan::new(&[
@@ -29,17 +29,19 @@ const MAX_EVIDENCE_DELAY_BLOCKS: u64 = 5;
 
 fn run(harness: &mut Harness, case: &str) -> Result<()> {
     let (timing, omits_evidence) = match case {
-        "split" | "collectors" => (Timing::Simultaneous, false),
+        "split" | "collectors" | "relayed" => (Timing::Simultaneous, false),
         "late-reveal" => (Timing::AfterFinality, false),
         _ => (Timing::BeforeByzantineProposal, true),
     };
-    if case == "collectors" {
+    if matches!(case, "collectors" | "relayed") {
         for node_index in [harness.list_group("first-side"), harness.list_group("second-side")].concat() {
             harness.devnet.get_layout().edit_config(node_index, |config| config.replica.max_direct_voters = 0)?;
         }
     }
-    let attack = run_attack(harness, timing, omits_evidence)?;
-    if timing == Timing::Simultaneous {
+    let start_attack = if case == "relayed" { run_relayed_attack } else { run_attack };
+    let attack = start_attack(harness, timing, omits_evidence)?;
+    let is_split = timing == Timing::Simultaneous && case != "relayed";
+    if is_split {
         attack.wait_for_double_votes(harness)?;
     }
     let evidence_height = attack.wait_for_evidence(harness)?;
@@ -48,7 +50,7 @@ fn run(harness: &mut Harness, case: &str) -> Result<()> {
         "the evidence of height {} was recorded at height {evidence_height}",
         attack.reveal_height
     );
-    if timing == Timing::Simultaneous {
+    if is_split {
         check_split(harness, &attack)?;
     }
     if omits_evidence {

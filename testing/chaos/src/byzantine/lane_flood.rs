@@ -1,0 +1,63 @@
+//! Follows consensus, and also fills its own lane and forwards to all others, whatever their quotas (C32).
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use qledger_node::Interceptor;
+use qledger_replica::{Effect, Event, Now, Replica};
+use qledger_types::{
+    Action, Batch, Height, LaneTip, MAX_BATCH_TRANSACTIONS, Message, PaymentId, Records, Reference, Transaction,
+    TransactionBody, sign_bulk,
+};
+
+use super::Identity;
+
+/// With one full batch and one forward in each interval, each is about 80,000 transactions per second.
+const SEND_INTERVAL_MS: u64 = 50;
+const LIFETIME: u16 = 1000;
+
+pub(super) struct LaneFlooder {
+    identity: Identity,
+    /// The flood runs while this file exists.
+    signal_path: PathBuf,
+    /// The lane's last batch, and the time of the next one.
+    state: Mutex<(LaneTip, u64)>,
+}
+
+impl LaneFlooder {
+    pub fn new(signal_path: PathBuf, identity: Identity) -> Self {
+        Self { identity, signal_path, state: Mutex::new((LaneTip::EMPTY, 0)) }
+    }
+
+    /// A bulk of an account that does not exist. Each transaction still takes an entry of the replay window.
+    fn sign_transactions(&self, height: Height) -> Records<Transaction> {
+        let Identity { chain_id, key, .. } = &self.identity;
+        let build_body = |_| {
+            let id = PaymentId { from: 1 << 30, reference: Reference(rand::random()) };
+            let action = Action::Transfer { to: 1, amount: 1 };
+            TransactionBody::new_unique(id, key.get_public_key(), action, height, LIFETIME)
+        };
+        let bodies = Vec::from_iter((0..MAX_BATCH_TRANSACTIONS).map(build_body));
+        sign_bulk(chain_id, key, &bodies).expect("a secret key signs").into_iter().collect()
+    }
+}
+
+impl Interceptor for LaneFlooder {
+    fn step_replica(&self, replica: &mut Replica, now: Now, event: Event) -> Vec<Effect> {
+        // The replica must not seal batches of its own into the lane.
+        let mut effects = replica.step(now, event);
+        effects.retain(|effect| !matches!(effect, Effect::SealBatch(_)));
+        let (tip, next_send_ms) = &mut *self.state.lock();
+        if now.monotonic_ms >= *next_send_ms && self.signal_path.exists() {
+            *next_send_ms = now.monotonic_ms + SEND_INTERVAL_MS;
+            let (Identity { chain_id, validator, key, .. }, height) =
+                (&self.identity, replica.get_status(now).finalized_height);
+            let batch = Batch::seal(chain_id, key, *validator, *tip, self.sign_transactions(height));
+            *tip = LaneTip { sequence: tip.sequence + 1, hash: batch.compute_hash() };
+            let messages = [Message::Batch(Arc::new(batch)), Message::Forward(self.sign_transactions(height))];
+            effects.extend(messages.map(Effect::Broadcast));
+        }
+        effects
+    }
+}

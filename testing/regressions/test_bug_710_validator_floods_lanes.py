@@ -1,0 +1,60 @@
+"""A validator that floods its own lane and forwards to all others must not stop honest transfers or exhaust memory."""
+
+import json
+import time
+from collections import Counter
+
+import pytest
+
+from cluster import Cluster
+from cluster_clients import create_genesis_sender, submit_transactions
+from devnet_process import find_program
+from mock_validators import CORRECT_INDEXES, FAULTY_INDEX
+from polling import poll_until
+from process_faults import read_anonymous_mib
+
+WINDOW_LIMIT = 1 << 22
+FLOOD_S, RESULT_TIMEOUT_S = 90, 30
+MAX_MEMORY_MIB = 1536
+
+
+def measure_settlement_s(cluster, index):
+    """Submit one transfer to node `index`, again after each refusal, until it settles."""
+    transaction, start_time = create_genesis_sender(cluster, 2).sign_transaction(cluster.get_height()), time.monotonic()
+    outcomes = []
+
+    def submit_transfer():
+        outcomes.append(submit_transactions(cluster, index, [transaction], wait_ms=1000)[0].outcome)
+        return outcomes[-1] == "settled"
+
+    assert poll_until(submit_transfer, RESULT_TIMEOUT_S), (index, Counter(outcomes), cluster.get_height(index))
+    return time.monotonic() - start_time
+
+
+@pytest.mark.extended("needs several cores and 4 GB")
+def test_bug_710_transfers_settle_beside_a_lane_flood():
+    with Cluster(f"--window-limit={WINDOW_LIMIT}", interval_ms=1000) as cluster:
+        # Forwards are then limited to the lane rate, as with the default window.
+        cluster.configure_nodes({"replica.forward_transactions_per_second": 0})
+        signal_path = cluster.directory / "flood"
+        behavior = json.dumps({"lane_flood": {"signal_path": str(signal_path)}})
+        options = f"--config={cluster.get_node_directory(FAULTY_INDEX) / 'node.toml'}", f"--behavior={behavior}"
+        cluster.start_nodes(*CORRECT_INDEXES)
+        cluster.start_process(FAULTY_INDEX, find_program("qledger-chaos"), "byzantine-node", *options)
+        cluster.wait_until_voting(*cluster.indexes)
+        signal_path.touch()
+        deadline, samples = time.monotonic() + FLOOD_S, []
+        while time.monotonic() < deadline:
+            for index in CORRECT_INDEXES:
+                duration_s, memory_mib = (
+                    measure_settlement_s(cluster, index),
+                    read_anonymous_mib(cluster.processes[index]),
+                )
+                samples.append((duration_s, memory_mib, cluster.wait_for_json(index, "/v1/status")["backlog_count"]))
+        duration_s, memory_mib, backlog_count = map(max, zip(*samples, strict=True))
+        print(
+            f"{len(samples)} transfers; at most {duration_s:.1f} s, {memory_mib} MiB and a backlog of {backlog_count}"
+        )
+        assert memory_mib <= MAX_MEMORY_MIB
+        # The lower bound shows that the flood reached the nodes.
+        assert WINDOW_LIMIT // 16 < backlog_count <= WINDOW_LIMIT // 2
