@@ -1,6 +1,6 @@
 """Counts the consecutive syncs of a block and of a transfer, which the timed scenarios in shared memory cannot see.
 
-Each sync is delayed by far more than all other work takes. A loaded machine only adds time, so the fastest sample counts.
+Each sync is delayed by far more than all other work takes. Load only adds time, so the fastest sample counts.
 """
 
 import random

@@ -4,10 +4,12 @@
 use std::sync::LazyLock;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 use qledger_fuzz::mutation::{Mutation, apply_mutations, decode_canonical};
 use qledger_fuzz::storage_fixture::Chain;
 use qledger_quorum::{verify_finality, verify_transition};
-use qledger_sync::protocol::{Offer, Request, Status, encode_response};
+use qledger_sync::protocol::{Offer, Request, Status, encode_block_range, encode_response};
+use qledger_sync::{Transport, request_block_bytes};
 use qledger_types::testing::build_certificate;
 use qledger_types::*;
 
@@ -24,17 +26,43 @@ static CERTIFIED: LazyLock<CertifiedHeader> = LazyLock::new(|| {
     CertifiedHeader { header: finalized.block.header.clone(), certificate }
 });
 
+fn mutate_request(request: Request, mutations: &[Mutation]) {
+    let request_bytes = apply_mutations(&request.encode_bytes(), mutations);
+    if let Ok(decoded) = Request::decode_bytes(&request_bytes) {
+        assert_eq!(decoded.encode_bytes(), request_bytes);
+    }
+}
+
 fn mutate_response<T: BorshSerialize + BorshDeserialize>(
     request: Request,
     payload: &T,
     mutations: &[Mutation],
 ) -> Option<T> {
-    let request_bytes = apply_mutations(&request.encode_bytes(), mutations);
-    if let Ok(decoded) = Request::decode_bytes(&request_bytes) {
-        assert_eq!(decoded.encode_bytes(), request_bytes);
-    }
+    mutate_request(request, mutations);
     let response = apply_mutations(&encode_response(Status::Found, &encode(payload)), mutations);
     decode_canonical(&request.open_response(&response.into()).ok()?)
+}
+
+/// Answers the request for a block's first range with this response, and is then disconnected.
+struct RangeSource(Bytes);
+
+impl Transport for RangeSource {
+    fn list_peers(&self) -> Vec<PublicKey> {
+        Vec::new()
+    }
+
+    async fn request(&self, _peer: PublicKey, request: Vec<u8>) -> Result<Bytes, String> {
+        let is_first = matches!(Request::decode_bytes(&request)?, Request::Block { index: 0, .. });
+        is_first.then(|| self.0.clone()).ok_or_else(|| "the peer is not connected".into())
+    }
+}
+
+/// Like [`mutate_response`], with the length prefix of a range (Y13).
+fn mutate_block(block: &FinalizedBlock, mutations: &[Mutation]) -> Option<FinalizedBlock> {
+    let payload = encode_block_range(&encode(block), 0).unwrap();
+    let source = RangeSource(apply_mutations(&encode_response(Status::Found, &payload), mutations).into());
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+    decode_canonical(&runtime.block_on(request_block_bytes(&source, PublicKey::ZERO, 1, 60_000)).ok()?)
 }
 
 libfuzzer_sys::fuzz_target!(|input: (u8, Vec<Mutation>)| {
@@ -49,7 +77,9 @@ libfuzzer_sys::fuzz_target!(|input: (u8, Vec<Mutation>)| {
     match kind % 4 {
         0 => {
             let original = FinalizedBlock { certificate: CERTIFIED.certificate.clone(), ..(*block.finalized).clone() };
-            let Some(received) = mutate_response(Request::Block { height: 1, index: 0 }, &original, &mutations) else {
+            mutate_request(Request::Block { height: 1, index: 0 }, &mutations);
+            let Some(received) = mutate_block(&original, &mutations) else {
+                assert!(!mutations.is_empty(), "the unchanged range is refused");
                 return;
             };
             let is_valid = qledger_registry::check_block(&CHAIN.genesis.build_tip(), &verifier, &received.block)
