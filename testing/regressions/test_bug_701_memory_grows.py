@@ -44,10 +44,13 @@ def measure_medians_mib(cluster, duration_s):
 
 def assert_no_growth(before_mib, after_mib):
     with check_regression():
-        assert all(after <= before + MAX_GROWTH_MIB for before, after in zip(before_mib, after_mib, strict=True))
+        assert all(after <= before + MAX_GROWTH_MIB for before, after in zip(before_mib, after_mib, strict=True)), (
+            before_mib,
+            after_mib,
+        )
 
 
-@pytest.mark.extended("takes 7 minutes and 4 GB")
+@pytest.mark.extended("takes 5 minutes and 4 GB")
 @mark_known_bug(701)
 def test_bug_701_memory_is_released_after_a_halt():
     with create_cluster() as cluster:

@@ -12,6 +12,7 @@ from devnet_process import find_program
 from mock_validators import CORRECT_INDEXES, FAULTY_INDEX
 from polling import poll_until
 from process_faults import read_anonymous_mib
+from regression import check_regression, mark_known_bug
 
 WINDOW_LIMIT = 1 << 22
 FLOOD_S, RESULT_TIMEOUT_S = 90, 30
@@ -27,17 +28,19 @@ def measure_settlement_s(cluster, index):
         outcomes.append(submit_transactions(cluster, index, [transaction], wait_ms=1000)[0].outcome)
         return outcomes[-1] == "settled"
 
-    assert poll_until(submit_transfer, RESULT_TIMEOUT_S), (index, Counter(outcomes), cluster.get_height(index))
+    with check_regression():
+        assert poll_until(submit_transfer, RESULT_TIMEOUT_S), (index, Counter(outcomes), cluster.get_height(index))
     return time.monotonic() - start_time
 
 
 @pytest.mark.extended("needs several cores and 4 GB")
-def test_bug_710_transfers_settle_beside_a_lane_flood():
+@pytest.mark.parametrize("sends_forwards", [False, pytest.param(True, marks=mark_known_bug(710))])
+def test_bug_710_transfers_settle_beside_a_lane_flood(sends_forwards):
     with Cluster(f"--window-limit={WINDOW_LIMIT}", interval_ms=1000) as cluster:
         # Forwards are then limited to the lane rate, as with the default window.
         cluster.configure_nodes({"replica.forward_transactions_per_second": 0})
         signal_path = cluster.directory / "flood"
-        behavior = json.dumps({"lane_flood": {"signal_path": str(signal_path)}})
+        behavior = json.dumps({"lane_flood": {"signal_path": str(signal_path), "sends_forwards": sends_forwards}})
         options = f"--config={cluster.get_node_directory(FAULTY_INDEX) / 'node.toml'}", f"--behavior={behavior}"
         cluster.start_nodes(*CORRECT_INDEXES)
         cluster.start_process(FAULTY_INDEX, find_program("qledger-chaos"), "byzantine-node", *options)

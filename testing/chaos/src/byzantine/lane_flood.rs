@@ -21,13 +21,14 @@ pub(super) struct LaneFlooder {
     identity: Identity,
     /// The flood runs while this file exists.
     signal_path: PathBuf,
+    sends_forwards: bool,
     /// The lane's last batch, and the time of the next one.
     state: Mutex<(LaneTip, u64)>,
 }
 
 impl LaneFlooder {
-    pub fn new(signal_path: PathBuf, identity: Identity) -> Self {
-        Self { identity, signal_path, state: Mutex::new((LaneTip::EMPTY, 0)) }
+    pub fn new(signal_path: PathBuf, sends_forwards: bool, identity: Identity) -> Self {
+        Self { identity, signal_path, sends_forwards, state: Mutex::new((LaneTip::EMPTY, 0)) }
     }
 
     /// A bulk of an account that does not exist. Each transaction still takes an entry of the replay window.
@@ -55,8 +56,10 @@ impl Interceptor for LaneFlooder {
                 (&self.identity, replica.get_status(now).finalized_height);
             let batch = Batch::seal(chain_id, key, *validator, *tip, self.sign_transactions(height));
             *tip = LaneTip { sequence: tip.sequence + 1, hash: batch.compute_hash() };
-            let messages = [Message::Batch(Arc::new(batch)), Message::Forward(self.sign_transactions(height))];
-            effects.extend(messages.map(Effect::Broadcast));
+            effects.push(Effect::Broadcast(Message::Batch(Arc::new(batch))));
+            if self.sends_forwards {
+                effects.push(Effect::Broadcast(Message::Forward(self.sign_transactions(height))));
+            }
         }
         effects
     }

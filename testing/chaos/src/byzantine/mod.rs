@@ -58,6 +58,7 @@ pub enum Behavior {
     /// Floods the lanes while the file at `signal_path` exists.
     LaneFlood {
         signal_path: PathBuf,
+        sends_forwards: bool,
     },
     PowerLoss(PowerLoss),
     /// The node stays honest.
@@ -117,8 +118,8 @@ pub fn run_node(config_path: &Path, behavior: Behavior) -> Result<()> {
             let offender = Identity::load(&Config::load(&offender_config_path)?)?;
             Arc::new(isolated_witness::IsolatedWitness::new(offender, signal_path))
         }
-        Behavior::LaneFlood { signal_path } => {
-            Arc::new(lane_flood::LaneFlooder::new(signal_path, Identity::load(&config)?))
+        Behavior::LaneFlood { signal_path, sends_forwards } => {
+            Arc::new(lane_flood::LaneFlooder::new(signal_path, sends_forwards, Identity::load(&config)?))
         }
         Behavior::PowerLoss(plan) => Arc::new(power_loss::PowerLossNode::new(plan, Identity::load(&config)?.validator)),
         Behavior::RelayLoss { proposers } => {
