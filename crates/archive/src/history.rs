@@ -119,6 +119,8 @@ impl ArchivedHistory {
         catalog.save_files(&self.data_directory)?;
         let volume_heights = [catalog.list_heights(), catalog.list_released_heights()];
         *self.catalog.lock() = Arc::new(catalog);
+        // A volume may have been replaced by one with more batches.
+        *self.blocks.lock() = ByteCache::new(BLOCK_CACHE_BYTES);
         *self.volume_heights.lock() = volume_heights;
         Ok(())
     }
@@ -127,7 +129,6 @@ impl ArchivedHistory {
     pub fn clear_catalog(&self) -> anyhow::Result<()> {
         let _guard = self.upload_lock.lock();
         self.update_catalog(|catalog| *catalog = Catalog::default())?;
-        *self.blocks.lock() = ByteCache::new(BLOCK_CACHE_BYTES);
         self.searches.clear_bounds();
         Ok(())
     }

@@ -17,6 +17,7 @@ mod search_cache;
 mod store;
 mod uploader;
 mod volume_check;
+mod volume_completion;
 
 pub use config::{ArchiveConfig, S3Config};
 pub use history::{ArchiveStatistics, ArchivedHistory};

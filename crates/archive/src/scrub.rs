@@ -2,6 +2,9 @@
 
 use std::hash::{BuildHasher, RandomState};
 
+use qledger_storage::is_packed_without_batches;
+use qledger_types::Height;
+
 use crate::format::{
     CATALOG_DIRECTORY, CHECKPOINT_DIRECTORY, CheckpointDescriptor, ObjectReference, build_checkpoint_part_name,
     build_index_part_name,
@@ -27,6 +30,8 @@ enum ObjectKind {
 
 #[derive(Default)]
 pub struct ArchiveScrub {
+    /// A height of the last verified pack that lacks batches.
+    pub(crate) incomplete_height: Option<Height>,
     volume_index: Option<usize>,
     /// The current volume's objects that are known and not read yet.
     pending: Vec<(ObjectKind, ObjectReference)>,
@@ -94,7 +99,11 @@ impl ArchiveScrub {
             _ => reference.build_list_name(),
         };
         let bytes = archive.store.verify_object(&name, &reference.hash)?;
-        if let ObjectKind::Checkpoint = kind {
+        if let ObjectKind::Pack = kind {
+            if decode_object::<Vec<Vec<u8>>>(&name, &bytes)?.iter().any(|block| is_packed_without_batches(block)) {
+                self.incomplete_height = Some(reference.first_height);
+            }
+        } else if let ObjectKind::Checkpoint = kind {
             let hashes = decode_object::<CheckpointDescriptor>(&name, &bytes)?.part_hashes.into_iter();
             self.pending.extend(hashes.map(|hash| (ObjectKind::CheckpointPart, ObjectReference { hash, ..reference })));
         } else if matches!(kind, ObjectKind::SegmentList | ObjectKind::PackList | ObjectKind::IndexList(_)) {

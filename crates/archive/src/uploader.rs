@@ -23,6 +23,7 @@ use crate::recovery::VolumeRecovery;
 use crate::scrub::ArchiveScrub;
 use crate::store::{ArchiveError, decode_object};
 use crate::volume_check::SignatureCheck;
+use crate::volume_completion::{CompletionStep, VolumeCompletion};
 
 /// The size at which a pack ends. A read of one block fetches its whole pack.
 const PACK_BYTES: usize = 1 << 20;
@@ -66,6 +67,10 @@ pub struct Uploader {
     /// Whether the current step has imported anything.
     is_importing: bool,
     recovery_wait: BackfillWait,
+    scrub: ArchiveScrub,
+    completion: Option<VolumeCompletion>,
+    /// The heights of the volumes that this uploader has tried to complete.
+    completion_heights: RangeSet<Height>,
     /// The first height of a damaged volume that is not uploaded again yet, and when the damage was found.
     damaged_volume: Option<(Height, Instant)>,
     next_gap_check_time: Instant,
@@ -91,6 +96,9 @@ impl Uploader {
             import: BlockImport::new(archive, ledger.get_chain_id()),
             is_importing: false,
             recovery_wait: BackfillWait::default(),
+            scrub: ArchiveScrub::default(),
+            completion: None,
+            completion_heights: RangeSet::new(),
             damaged_volume: None,
             next_gap_check_time: Instant::now(),
             next_release_time: Instant::now(),
@@ -104,13 +112,13 @@ impl Uploader {
         let handle = UploaderHandle(Arc::clone(&self.is_stopped));
         std::thread::Builder::new().name("archive-upload".into()).spawn(move || {
             qledger_files::lower_thread_priority(NICE_INCREMENT);
-            let (mut scrub, mut scrub_time) = (ArchiveScrub::default(), Instant::now());
+            let mut scrub_time = Instant::now();
             loop {
                 match self.run_step() {
                     _ if self.is_stopped.load(Ordering::Relaxed) => break,
                     Ok(true) => {}
                     Ok(false) if scrub_time.elapsed() >= SCRUB_INTERVAL => {
-                        scrub.run_step(&self.archive).unwrap_or_else(|error| self.archive.report_error(&error));
+                        self.run_scrub_step();
                         scrub_time = Instant::now();
                     }
                     Ok(false) => std::thread::sleep(POLL_INTERVAL),
@@ -125,6 +133,36 @@ impl Uploader {
         Ok(handle)
     }
 
+    /// Reports damage, and starts the completion of a volume that lacks batches.
+    pub fn run_scrub_step(&mut self) {
+        self.scrub.run_step(&self.archive).unwrap_or_else(|error| self.archive.report_error(&error));
+        if let Some(height) = self.scrub.incomplete_height.take()
+            && self.completion.is_none()
+            && !self.completion_heights.contains(&height)
+            && let [volume] = self.archive.get_catalog().get_volumes(&(height..height + 1))
+        {
+            self.completion_heights.insert(volume.get_heights());
+            self.completion = Some(VolumeCompletion::new(*volume));
+        }
+    }
+
+    fn complete_volume(&mut self, ledger: &Ledger) -> Result<bool> {
+        let (deadline, mut had_work) = (Instant::now() + RECOVERY_STEP_DURATION, false);
+        while let Some(mut completion) = self.completion.take_if(|_| Instant::now() < deadline) {
+            let start_time = Instant::now();
+            match completion.run_step(&self.archive, ledger)? {
+                CompletionStep::Restored(byte_count) => self.sleep_after_transfer(start_time, byte_count),
+                CompletionStep::Waiting => {
+                    self.completion = Some(completion);
+                    break;
+                }
+                CompletionStep::Finished => return Ok(true),
+            }
+            (self.completion, had_work) = (Some(completion), true);
+        }
+        Ok(had_work)
+    }
+
     /// Returns whether there was work to do.
     pub fn run_step(&mut self) -> Result<bool> {
         let archive = Arc::clone(&self.archive);
@@ -137,6 +175,7 @@ impl Uploader {
         let results = [
             self.recover_catalog(&ledger),
             self.check_old_gaps(&ledger),
+            self.complete_volume(&ledger),
             self.upload_due_checkpoint(&ledger, &archive.get_catalog()),
             self.release_due_volume(&ledger, &archive.get_catalog()),
             self.extend_volume(&ledger, &archive.get_catalog()),
@@ -434,9 +473,10 @@ impl Uploader {
         let age_seconds = ledger.get_head().tip.time_ms.saturating_sub(kept.block.header.time_ms) / 1000;
         // After a restore, searches reach the later released volumes only once this one is pruned.
         let precedes_release = catalog.volumes[index..].iter().any(|volume| volume.is_released);
-        // Pruning ends the backfill of every lower height.
+        // Pruning ends the backfill of every lower height, and deletes the blocks of a completion.
         if age_seconds < self.archive.config.local_seconds && !precedes_release
             || Instant::now() < self.next_release_time
+            || self.completion.is_some()
             || self.is_gap_awaited(ledger, catalog, ledger.get_retention_floor()..heights.start)?
         {
             return Ok(false);

@@ -4,7 +4,7 @@ use std::fs;
 use std::time::Duration;
 
 use qledger_archive::{ArchiveConfig, Certification, Uploader};
-use qledger_storage::{Ledger, LedgerOptions, StorageError};
+use qledger_storage::{Ledger, LedgerOptions, RemoteHistory, StorageError};
 use qledger_types::Height;
 use sha2::{Digest, Sha256};
 
@@ -15,6 +15,10 @@ fn backfill_blocks(ledger: &Ledger, first_height: Height, last_height: Height) {
     (first_height..=last_height)
         .rev()
         .for_each(|height| ledger.insert_block(&CHAIN.get_block(height).finalized).unwrap());
+    backfill_batches(ledger, first_height, last_height);
+}
+
+fn backfill_batches(ledger: &Ledger, first_height: Height, last_height: Height) {
     for height in first_height..=last_height {
         let block = CHAIN.get_block(height);
         let find_parent =
@@ -313,4 +317,24 @@ fn test_bug_838_gap_below_released_volumes_is_backfilled_and_archived() {
     assert_eq!(fixture.view.list_history_gaps(), [65..=128]);
     fixture.prune_history();
     fixture.check_history().unwrap();
+}
+
+#[test]
+fn test_bug_838_released_volumes_without_batches_are_completed() {
+    let source = archive_without_batches();
+    let mut fixture = replace_disk(&source.config, fs::read(source.node.build_path("archive-catalog")).ok());
+    fixture.upload_history();
+    assert_eq!(fixture.view.read_block_batches(2), Ok(None));
+    wait_until("the archive has every batch", || {
+        fixture.uploader.run_scrub_step();
+        fixture.upload_history();
+        for heights in fixture.ledger.list_incomplete_heights() {
+            backfill_batches(&fixture.ledger, heights.start, heights.end - 1);
+        }
+        fixture.upload_history();
+        let has_batches =
+            |height| fixture.archive.read_block(height).unwrap().is_some_and(|block| !block.batches.is_empty());
+        has_batches(2) && has_batches(200) && fixture.archive.list_released_heights().first() == Some(&(1..KEPT_HEIGHT))
+    });
+    replace_disk(&source.config, fs::read(fixture.node.build_path("archive-catalog")).ok()).check_history().unwrap();
 }

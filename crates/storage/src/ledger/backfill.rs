@@ -119,14 +119,27 @@ impl Ledger {
     /// Stores the last block of a gap, after checking it against its child. The caller verifies the certificate's
     /// signatures.
     pub fn insert_block(&self, finalized: &FinalizedBlock) -> Result<()> {
+        let (height, archive) = (finalized.block.header.height, self.shared.stores.archive.get());
+        if height < self.get_retention_floor() && archive.is_none_or(|archive| archive.list_heights().contains(&height))
+        {
+            return Err(StorageError::InvalidInput(format!("cannot insert block {height}: it is below retention")));
+        }
+        self.store_past_block(finalized, false)
+    }
+
+    /// Stores an archived block again, until the next pruning, so that backfill fetches its batches. Reads the archive.
+    pub fn restore_archived_block(&self, finalized: &FinalizedBlock) -> Result<()> {
+        self.store_past_block(finalized, true)
+    }
+
+    fn store_past_block(&self, finalized: &FinalizedBlock, reads_archive: bool) -> Result<()> {
         let FinalizedBlock { block, certificate, outputs, .. } = finalized;
         let (height, tip, stores) = (block.header.height, Arc::clone(&self.get_head().tip), &self.shared.stores);
         let build_error = |reason| Err(StorageError::InvalidInput(format!("cannot insert block {height}: {reason}")));
-        let is_unarchived = stores.archive.get().is_some_and(|archive| !archive.list_heights().contains(&height));
-        if !(1..=tip.height).contains(&height) || height < self.get_retention_floor() && !is_unarchived {
-            return build_error("it is above the head or below retention");
+        if !(1..=tip.height).contains(&height) {
+            return build_error("it is the genesis or above the head");
         }
-        let Some(Value { block_hash, result }) = self.read_finalized_value(height, false)? else {
+        let Some(Value { block_hash, result }) = self.read_finalized_value(height, reads_archive)? else {
             return build_error("its child is not stored");
         };
         if block.header.compute_hash() != block_hash || block.header.body_hash != block.body.compute_hash() {
