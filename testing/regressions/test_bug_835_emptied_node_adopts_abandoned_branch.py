@@ -15,7 +15,7 @@ def test_bug_835_emptied_node_serves_no_block_of_the_abandoned_branch():
         cluster.configure_nodes({"storage.checkpoint_interval": 2})
         cluster.configure_nodes(build_archive_settings(cluster.directory / "store", local_seconds=1), 3)
         build_fork(cluster, first_length=260, second_length=330)
-        assert list(cluster.directory.glob("store/*/v1/catalogs/000000000001-000000000128-*"))
+        wait_for_value(lambda: cluster.get_metric(3, "archive_released_height") >= ABANDONED_HEIGHT)
         fork_height = cluster.get_height(3) + 10
         cluster.stop_processes(*cluster.indexes)
         cluster.configure_nodes({"replica.resolved_fork_height": fork_height})
