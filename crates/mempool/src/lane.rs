@@ -319,6 +319,12 @@ impl Lane {
         orphans
     }
 
+    /// Oldest first.
+    pub(crate) fn list_preferred(&self) -> Vec<LaneTip> {
+        let sequences = self.finalized.sequence.saturating_add(1)..;
+        sequences.zip(&self.preferred_branch).map(|(sequence, hash)| LaneTip { sequence, hash: *hash }).collect()
+    }
+
     /// Removes every unfinalized batch. The bucket is kept, or a key rotation would refill it.
     pub(crate) fn clear_batches(&mut self) -> Vec<Hash> {
         let cleared = Self { bucket: self.bucket, ..Self::new(self.finalized) };
@@ -334,6 +340,8 @@ pub struct Orphans {
     pub certain: Vec<Hash>,
     /// A finalized block may already include these, below a gap.
     pub possible: Vec<Hash>,
+    /// The preferred branch, oldest first, if the lane was emptied. `certain` includes it.
+    pub cleared_branch: Vec<LaneTip>,
 }
 
 fn get_parent(batch: &LaneTip, entry: &BatchEntry) -> LaneTip {

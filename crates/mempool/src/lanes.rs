@@ -443,6 +443,7 @@ impl Lanes {
             let get_key = |membership: &Membership| membership.get_active(id).map(|validator| validator.key);
             let is_stale = stale_ordinal.is_some_and(|ordinal| lane.has_batch_through(ordinal));
             if is_stale || get_key(&self.membership) != get_key(&registry.membership) {
+                orphans.cleared_branch = lane.list_preferred();
                 orphans.certain.extend(lane.clear_batches());
             }
             if orphans != Orphans::default() {

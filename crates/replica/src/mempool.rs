@@ -7,8 +7,10 @@ mod forwarding;
 mod isolation;
 mod pacing;
 mod relaying;
+mod repair;
 mod resends;
 mod sealing;
+mod takeover;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -25,7 +27,9 @@ use self::fetching::{Fetches, HeadOrigin};
 use self::forwarding::Forwarder;
 use self::isolation::{Isolation, MAX_RETURN_MS};
 use self::pacing::Pacing;
+use self::repair::Repair;
 use self::sealing::Sealer;
+use self::takeover::Takeovers;
 use crate::Effect;
 use crate::context::{Context, RoundView};
 use crate::outbox::Outbox;
@@ -40,8 +44,6 @@ const STALLED_REPORT_MS: u64 = 3000;
 const MAX_OBSERVER_INTAKE: u64 = 65_536;
 /// Exceeds the time for which peers keep the sessions of a key that they no longer serve.
 const KEY_CHANGE_REFUSAL_MS: u64 = 10_000;
-/// The validators that take the transactions of a lane that a rotation or removal has cleared.
-const SUCCESSOR_COUNT: usize = 2;
 
 /// What the mempool's parts read in one step.
 #[derive(Clone, Copy)]
@@ -70,6 +72,8 @@ pub(crate) struct Mempool {
     isolation: Isolation,
     sealer: Sealer,
     fetches: Fetches,
+    repair: Option<Repair>,
+    takeovers: Takeovers,
     cuts: Cuts,
     quota_reports: QuotaReports,
     /// The first proposer of the next height, unless the current block changes a penalty.
@@ -83,16 +87,6 @@ pub(crate) struct Mempool {
 fn estimate_walk_cost(lane: Option<&Lane>, tip: LaneTip) -> u32 {
     let lane = lane.filter(|lane| lane.is_detached(&tip));
     lane.map_or(0, |lane| (lane.count_detached_batches() / WALK_STEPS_PER_UNIT) as u32)
-}
-
-/// C26: whether this node is among the first connected, voting validators after the owner of `lane`, in cyclic id order.
-fn is_successor(context: &Context, lane: ValidatorId) -> bool {
-    let others = context.get_membership().list_active().filter(|(id, _)| *id != lane);
-    let (later, earlier): (Vec<_>, Vec<_>) = others.partition(|(id, _)| *id > lane);
-    (later.into_iter().chain(earlier).map(|(_, validator)| validator.key))
-        .filter(|key| *key == context.public_key || context.peers.get_peer(key).is_some_and(|peer| !peer.cannot_vote))
-        .take(SUCCESSOR_COUNT)
-        .any(|key| key == context.public_key)
 }
 
 fn predict_next_proposer(context: &Context) -> ValidatorId {
@@ -115,6 +109,8 @@ impl Mempool {
             isolation: Isolation::new(own_batches.map(|batch| u64::from(batch.transaction_count)).sum()),
             sealer: Sealer::default(),
             fetches: Fetches::default(),
+            repair: Some(Repair::default()),
+            takeovers: Takeovers::new(context, batches),
             cuts: Cuts::default(),
             quota_reports: QuotaReports::default(),
             next_proposer: predict_next_proposer(context),
@@ -171,6 +167,8 @@ impl Mempool {
             Message::Lane(LaneMessage::HeaderRequest { header_count, .. }) => (header_count / 32).clamp(1, 32),
             Message::Lane(LaneMessage::Headers(headers)) => (headers.len() / 32) as u32,
             Message::Lane(LaneMessage::ForwardRefusal(_)) => 2,
+            // It may start a walk of the own lane, and is sent only once per connection.
+            Message::Lane(LaneMessage::HeldHead(_)) => 32,
             Message::Lane(LaneMessage::QuotaReport(report)) => report.len() as u32,
             Message::Batch(batch) => self.estimate_batch_cost(batch.get_header()),
             Message::BatchRequest(request) => (request.batches.len() as u32).saturating_add(4),
@@ -200,6 +198,7 @@ impl Mempool {
     pub fn store_own_batch(&mut self, context: &Context, outbox: &mut Outbox, batch: Option<Arc<Batch>>) {
         self.set_clock(context);
         if let Some(transaction_count) = self.sealer.store_batch(context, outbox, &mut self.lanes, batch) {
+            self.repair = None;
             self.load.record_transactions(context.now.monotonic_ms, transaction_count.into());
         }
     }
@@ -211,6 +210,9 @@ impl Mempool {
     /// C30: the stored copies of `hashes` are lost.
     pub fn refetch_batches(&mut self, context: &Context, hashes: &BTreeSet<Hash>) {
         for LaneCut { lane, tip } in self.lanes.forget_batches(hashes) {
+            if context.validator == Some(lane) {
+                self.repair = Some(Repair::default());
+            }
             self.fetches.record_head(View::new(context, &self.lanes, &self.load), lane, tip, HeadOrigin::AdmittedBatch);
         }
     }
@@ -271,6 +273,14 @@ impl Mempool {
                 let duration_ms = MAX_RETURN_MS.min(duration_ms.into());
                 self.cuts.record_return(context, sender, duration_ms);
                 self.forwarder.avoid_lane(context, sender, duration_ms);
+            }
+            LaneMessage::HeldHead(head) => {
+                if let Some(lane) = context.validator {
+                    self.fetches.record_head(view, lane, head, HeadOrigin::RefusedBatch);
+                }
+            }
+            LaneMessage::Takeover { lane, epoch, sequence } => {
+                self.takeovers.record_claim(context, sender, lane, (epoch, sequence))
             }
             LaneMessage::ForwardRefusal(first_id) => {
                 self.forwarder.receive_refusal(context, &mut self.sealer, sender, first_id)
@@ -407,9 +417,7 @@ impl Mempool {
         let find_key = |lane| context.get_membership().get_active(lane).map(|owner| owner.key);
         for (lane, orphans) in self.lanes.finalize_tips(&context.tip.registry) {
             let has_key_changed = previous.get_active(lane).map(|owner| owner.key) != find_key(lane);
-            let resubmit =
-                context.get_key(lane) == context.public_key || (has_key_changed && is_successor(context, lane));
-            self.drop_orphans(outbox, lane, orphans, resubmit);
+            self.drop_orphans(context, outbox, lane, orphans, has_key_changed);
         }
         if context.validator.is_some_and(|own| find_key(own) != Some(context.public_key)) {
             self.refusal_end_ms = context.now.monotonic_ms.saturating_add(KEY_CHANGE_REFUSAL_MS);
@@ -419,9 +427,19 @@ impl Mempool {
         self.next_proposer = predict_next_proposer(context);
     }
 
-    fn drop_orphans(&mut self, outbox: &mut Outbox, lane: ValidatorId, mut orphans: Orphans, resubmit: bool) {
+    fn drop_orphans(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        lane: ValidatorId,
+        mut orphans: Orphans,
+        has_key_changed: bool,
+    ) {
         let hashes = BTreeSet::from_iter(orphans.certain.iter().chain(&orphans.possible).copied());
         self.forwarder.resubmit_orphaned(outbox, lane, &hashes);
+        let resubmit = context.get_key(lane) == context.public_key
+            || (has_key_changed
+                && self.takeovers.clear_lane(context, lane, orphans.cleared_branch, &mut orphans.certain));
         if resubmit {
             orphans.certain.append(&mut orphans.possible);
         }
@@ -444,6 +462,10 @@ impl Mempool {
             // Blocks may omit the forwards that are in other returning lanes.
             self.forwarder.catch_up_end_ms = context.now.monotonic_ms.saturating_add(duration_ms);
         }
+        let peer_lane = context.peers.get_validator_id(&peer).and_then(|id| self.lanes.get_lane(id));
+        if let Some(lane) = peer_lane.filter(|lane| lane.get_head() != lane.get_finalized()) {
+            outbox.send_message(peer, Message::Lane(LaneMessage::HeldHead(lane.get_head())));
+        }
         let report = self.lanes.build_quota_report();
         if !report.is_empty() {
             outbox.send_message(peer, Message::Lane(LaneMessage::QuotaReport(report)));
@@ -460,6 +482,13 @@ impl Mempool {
         self.must_send_head = true;
     }
 
+    /// C30: whether sealing waits for lost batches of the own lane.
+    fn poll_repair(&mut self, context: &Context, outbox: &mut Outbox) -> bool {
+        let Some((repair, id)) = self.repair.as_mut().zip(context.validator) else { return false };
+        let lane = self.lanes.get_lane(id).filter(|lane| self.fetches.has_gap_above_head(id, lane));
+        !self.sealer.is_closing() && lane.is_some_and(|lane| repair.poll_wait(outbox, lane.get_head()))
+    }
+
     /// Forwards, seals, reports and fetches what is due. Returns whether the own lane's head must be announced again.
     pub fn advance_lanes(
         &mut self,
@@ -469,7 +498,8 @@ impl Mempool {
         is_caught_up: bool,
     ) -> bool {
         self.set_clock(context);
-        self.sealer.is_caught_up = is_caught_up;
+        self.sealer.is_caught_up = is_caught_up && !self.poll_repair(context, outbox);
+        self.takeovers.take_due_batches(outbox);
         let view = View::new(context, &self.lanes, &self.load);
         self.isolation.release_intake(context, outbox, &mut self.sealer);
         if is_caught_up || context.validator.is_none() {

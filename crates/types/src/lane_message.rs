@@ -44,6 +44,11 @@ pub enum LaneMessage {
     RelayAck(u64),
     /// The sender has reconnected after an isolation. For this long, cuts of its lane need the validators' reports.
     Returning { duration_ms: u32 },
+    /// The head of the receiver's lane, as the sender holds it. Sent on each connection, unless it is final.
+    HeldHead(LaneTip),
+    /// The batches of `lane` up to `sequence`, which the membership of `epoch` has cleared, are in the sender's intake,
+    /// or in that of two other validators.
+    Takeover { lane: ValidatorId, epoch: u64, sequence: u64 },
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -305,6 +305,10 @@ impl Fetches {
         }
     }
 
+    pub fn has_gap_above_head(&self, id: ValidatorId, lane: &Lane) -> bool {
+        self.active.get(&(Purpose::Gap, id)).is_some_and(|fetch| fetch.target.sequence > lane.get_head().sequence)
+    }
+
     pub fn has_block_fetch(&self, lane: ValidatorId) -> bool {
         self.active.contains_key(&(Purpose::Block, lane))
     }

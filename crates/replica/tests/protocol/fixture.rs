@@ -125,6 +125,7 @@ pub struct Options {
     pub settings: Settings,
     pub operations: Vec<Operation>,
     pub proposals: Vec<qledger_types::StoredProposal>,
+    pub batches: Vec<qledger_types::BatchHeader>,
 }
 
 impl Default for Options {
@@ -137,6 +138,7 @@ impl Default for Options {
             settings: Settings::default(),
             operations: Vec::new(),
             proposals: Vec::new(),
+            batches: Vec::new(),
         }
     }
 }
@@ -162,7 +164,7 @@ pub struct Fixture {
 impl Fixture {
     /// Boots `validator`, connected to all other validators.
     pub fn boot_validator(validator: ValidatorId, options: Options) -> Self {
-        let Options { tip, mut record, disputed, unix_ms, settings, operations, proposals } = options;
+        let Options { tip, mut record, disputed, unix_ms, settings, operations, proposals, batches } = options;
         let (now, verifier) = (Now { monotonic_ms: 0, unix_ms }, Arc::new(CountingVerifier::default()));
         let boot = Boot {
             chain_id: CHAIN_ID,
@@ -172,7 +174,7 @@ impl Fixture {
             tip: tip.clone(),
             tip_header: None,
             disputed,
-            batches: Vec::new(),
+            batches,
             operations,
             proposals,
             fork: None,

@@ -37,7 +37,7 @@ fn sign_past_proposal(proposer: ValidatorId, key_index: u16, block_byte: u8) -> 
     proposal.sign(&CHAIN_ID, &derive_validator_key(key_index))
 }
 
-fn build_rotation_block(fixture: &Fixture, validator: ValidatorId) -> Arc<Block> {
+pub fn build_rotation_block(fixture: &Fixture, validator: ValidatorId) -> Arc<Block> {
     let (key, address) = (derive_validator_key(99).get_public_key(), "localhost:1".into());
     let rotation = Rotation { validator, sequence: 1, key, address };
     let operations = vec![Operation::Rotation(rotation.sign(&CHAIN_ID, &derive_operator_key(validator)))];

@@ -11,6 +11,7 @@ mod fixture;
 mod former_keys;
 mod forward_limits;
 mod forwarding;
+mod lost_backlogs;
 mod operator_commands;
 mod peer_budgets;
 mod pending_changes;

@@ -1,0 +1,142 @@
+//! A lane's pending transactions survive a rotation, and a loss of batches at the owner (C26, C30).
+
+use std::sync::Arc;
+
+use qledger_replica::{Effect, Event};
+use qledger_types::testing::derive_validator_key;
+use qledger_types::{Batch, Hash, LaneMessage, LaneTip, Message, Records, Transaction, ValidatorId};
+
+use crate::fixture::{CHAIN_ID, Fixture, Options, build_genesis_tip, get_validator_key};
+use crate::former_keys::build_rotation_block;
+
+const OWNER: ValidatorId = 0;
+
+fn build_transactions() -> Records<Transaction> {
+    Records::from_bytes(vec![1; size_of::<Transaction>()]).unwrap()
+}
+
+fn get_tip(batch: &Batch) -> LaneTip {
+    LaneTip { sequence: batch.get_header().sequence, hash: batch.compute_hash() }
+}
+
+fn build_lane() -> [Arc<Batch>; 3] {
+    let mut tip = LaneTip::EMPTY;
+    [(); 3].map(|()| {
+        let batch = Batch::seal(&CHAIN_ID, &derive_validator_key(OWNER), OWNER, tip, build_transactions());
+        tip = get_tip(&batch);
+        Arc::new(batch)
+    })
+}
+
+fn boot_holder(validator: ValidatorId) -> Fixture {
+    let mut fixture = Fixture::boot_validator(validator, Options::default());
+    for batch in build_lane() {
+        fixture.deliver_message(OWNER, Message::Batch(batch));
+    }
+    fixture
+}
+
+fn take_resubmitted(fixture: &mut Fixture) -> Vec<Hash> {
+    let hashes = fixture.take_effects(|effect| match effect {
+        Effect::DropBatches { batches, resubmit: true } => Some(batches),
+        _ => None,
+    });
+    hashes.concat()
+}
+
+#[test]
+fn test_bug_857_holder_takes_what_fewer_than_two_successors_took() {
+    let hashes = build_lane().map(|batch| batch.compute_hash());
+    for (claims, expected) in [([0, 0], &hashes[..]), ([3, 1], &hashes[1..]), ([3, 3], &[])] {
+        let mut fixture = boot_holder(3);
+        let claim = |sequence| Message::Lane(LaneMessage::Takeover { lane: OWNER, epoch: 1, sequence });
+        fixture.deliver_message(1, claim(claims[0]));
+        fixture.fetch_block(build_rotation_block(&fixture, OWNER));
+        fixture.deliver_message(2, claim(claims[1]));
+        assert_eq!(take_resubmitted(&mut fixture), []);
+        fixture.advance_time(1000);
+        assert_eq!(take_resubmitted(&mut fixture), expected);
+    }
+}
+
+#[test]
+fn test_bug_857_successor_announces_what_it_takes() {
+    let mut fixture = boot_holder(1);
+    fixture.fetch_block(build_rotation_block(&fixture, OWNER));
+    let claims = fixture.take_effects(|effect| match effect {
+        Effect::Broadcast(Message::Lane(claim @ LaneMessage::Takeover { .. })) => Some(claim),
+        _ => None,
+    });
+    assert_eq!(claims, [LaneMessage::Takeover { lane: OWNER, epoch: 1, sequence: 3 }]);
+}
+
+#[test]
+fn test_bug_857_owner_keeps_its_batches_for_a_restart_with_the_new_key() {
+    let batches = Vec::from_iter(build_lane().map(|batch| batch.get_header().content));
+    let mut fixture = Fixture::boot_validator(OWNER, Options { batches, ..Options::default() });
+    fixture.fetch_block(build_rotation_block(&fixture, OWNER));
+    fixture.advance_time(60_000);
+    let dropped = fixture.take_effects(|effect| match effect {
+        Effect::DropBatches { batches, .. } => Some(batches),
+        _ => None,
+    });
+    assert_eq!(dropped.concat(), []);
+
+    let (former_key, mut tip) = (derive_validator_key(99), build_genesis_tip());
+    Arc::make_mut(&mut tip.registry.membership).validators[0].former_keys.push(former_key.get_public_key());
+    let batch = Batch::seal(&CHAIN_ID, &former_key, OWNER, LaneTip::EMPTY, build_transactions());
+    let batches = vec![batch.get_header().content];
+    let mut fixture = Fixture::boot_validator(OWNER, Options { tip, batches, ..Options::default() });
+    assert_eq!(take_resubmitted(&mut fixture), [batch.compute_hash()]);
+}
+
+#[test]
+fn test_bug_862_holder_tells_the_owner_its_head() {
+    let mut fixture = boot_holder(1);
+    fixture.deliver_event(Event::PeerConnected(get_validator_key(OWNER)));
+    let heads = fixture.take_effects(|effect| match effect {
+        Effect::Send { peer, message: Message::Lane(LaneMessage::HeldHead(head)) } => Some((peer, head)),
+        _ => None,
+    });
+    assert_eq!(heads, [(get_validator_key(OWNER), get_tip(&build_lane()[2]))]);
+}
+
+/// The owner has lost its lane, of which a peer reports `head`, and has a transaction to seal.
+fn boot_owner(head: LaneTip) -> Fixture {
+    let mut fixture = Fixture::boot_validator(OWNER, Options::default());
+    fixture.deliver_message(1, Message::Lane(LaneMessage::HeldHead(head)));
+    fixture.complete_recovery();
+    fixture.deliver_event(Event::Resubmitted(build_transactions()));
+    fixture
+}
+
+fn take_sealed_parents(fixture: &mut Fixture) -> Vec<LaneTip> {
+    fixture.take_effects(|effect| match effect {
+        Effect::SealBatch(request) => Some(request.parent),
+        _ => None,
+    })
+}
+
+#[test]
+fn test_bug_862_owner_seals_on_the_batches_that_it_lost() {
+    let batches = build_lane();
+    let head = get_tip(&batches[2]);
+    let mut fixture = boot_owner(head);
+    for batch in batches {
+        fixture.advance_time(4000);
+        fixture.deliver_message(1, Message::Batch(batch));
+    }
+    assert_eq!(take_sealed_parents(&mut fixture), [head]);
+}
+
+#[test]
+fn invented_head_delays_only_the_first_seal() {
+    let invent_head = |sequence| LaneTip { sequence, hash: Hash([9; 32]) };
+    let mut fixture = boot_owner(invent_head(5));
+    fixture.advance_time(5000);
+    assert_eq!(take_sealed_parents(&mut fixture), [LaneTip::EMPTY]);
+    fixture.deliver_message(1, Message::Lane(LaneMessage::HeldHead(invent_head(6))));
+    fixture.deliver_event(Event::Resubmitted(build_transactions()));
+    fixture.advance_time(250);
+    assert_eq!(take_sealed_parents(&mut fixture).len(), 1);
+}
