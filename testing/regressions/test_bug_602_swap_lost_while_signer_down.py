@@ -26,4 +26,4 @@ def test_bug_602_reported_swap_survives_a_restart():
         cluster.start_process("signer", *signer_command)
         cluster.start_nodes(0, 3)
         with check_regression():
-            assert result.returncode != 0 or cluster.poll_for_blocks(1, 2, 25)
+            assert result.returncode in (0, 3) and cluster.poll_for_blocks(1, 2, 25)

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use qledger_signer::{Output, Refusal, Request, Response, Status};
-use qledger_types::{CertifiedHeader, Membership, PublicKey, RoundCertificate};
+use qledger_types::{CertifiedHeader, Declaration, Membership, PublicKey, RoundCertificate};
 
 use crate::context::Context;
 use crate::outbox::Outbox;
@@ -40,6 +40,8 @@ pub(crate) struct SignerClient {
     wait_start_ms: Option<u64>,
     /// The key's latest failure, until it signs again.
     key_failure: Option<String>,
+    /// The latest swap that the signer is known to have synced.
+    pub stored_declaration: Option<Declaration>,
 }
 
 impl SignerClient {
@@ -53,6 +55,7 @@ impl SignerClient {
             supplied_epoch: None,
             wait_start_ms: None,
             key_failure: None,
+            stored_declaration: None,
         };
         client.start_signer(context, outbox);
         client

@@ -32,6 +32,9 @@ impl Replica {
             Some((Purpose::Answer(peer), Output::Statement(statement))) => {
                 self.recovery.send_answer(context, outbox, peer, statement);
             }
+            Some((Purpose::Declaration, _)) if !self.signer.is_pending(Purpose::Declaration) => {
+                self.signer.stored_declaration = self.execution.get_own_declaration(context).map(|own| own.content);
+            }
             Some((_, Output::Done | Output::Statement(_))) | None => {}
         }
     }
@@ -42,6 +45,7 @@ impl Replica {
             let request = Request::ForgetAbandonedVotes { fork_height };
             self.signer.send_request(&mut self.outbox, Purpose::Recovery, request);
         }
+        self.signer.stored_declaration = record.declaration.as_ref().map(|stored| stored.content);
         let own = self.execution.get_own_declaration(&self.context).cloned();
         match (own, record.declaration.clone()) {
             // The signer has not received the latest swap.

@@ -58,6 +58,12 @@ pub fn build_next_declaration(
     Ok(Declaration { validator, implementation, sequence })
 }
 
+pub fn is_recorded(recorded: &Membership, declaration: &Declaration) -> bool {
+    recorded.get_active(declaration.validator).is_some_and(|member| {
+        member.declaration_sequence >= declaration.sequence && member.implementation == declaration.implementation
+    })
+}
+
 pub fn read_declaration_file(path: &Path, expected_chain_id: Hash) -> Result<Signed<Declaration>> {
     let DeclarationFile { version, chain_id, declaration } = read_json(path)?;
     check_version(path, version, DECLARATION_FILE_VERSION)?;

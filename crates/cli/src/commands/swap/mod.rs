@@ -24,7 +24,7 @@ use self::standing::{StandingArguments, print_standing_swap};
 use self::target::TargetPolicy;
 use super::executor::resolve_program;
 use crate::connection::{NetworkArguments, run_async};
-use crate::output::{convert_to_exit_code, print_line, print_progress};
+use crate::output::{UNKNOWN_OUTCOME_STATUS, convert_to_exit_code, print_line, print_progress};
 
 #[derive(clap::Args)]
 #[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
@@ -158,8 +158,18 @@ fn swap_through_sockets(arguments: &Arguments) -> Result<ExitCode> {
         let replacement = program.clone().map(|program| ProgramReplacement { implementation, program });
         Ok(SwapRequest { node, declaration, replacement })
     });
-    let swapped_count = send_requests(requests.collect::<Result<_>>()?);
-    report_swaps(swapped_count, nodes.len() + unreachable_count)
+    let accepted = send_requests(requests.collect::<Result<_>>()?);
+    let unconfirmed = Vec::from_iter(accepted.iter().filter(|(_, is_confirmed)| !is_confirmed).map(|(id, _)| id));
+    if unconfirmed.is_empty() {
+        return report_swaps(accepted.len(), nodes.len() + unreachable_count);
+    }
+    print_line!(
+        "\nOutcome unknown: the signers of validators {unconfirmed:?} have not stored the swap. It takes effect once the \
+         node that accepted it holds the signer. If a standby holds the signer, repeat the swap there. {} other swaps \
+         are confirmed.",
+        accepted.len() - unconfirmed.len()
+    );
+    Ok(UNKNOWN_OUTCOME_STATUS.into())
 }
 
 fn report_swaps(swapped_count: usize, selected_count: usize) -> Result<ExitCode> {
@@ -167,16 +177,18 @@ fn report_swaps(swapped_count: usize, selected_count: usize) -> Result<ExitCode>
     Ok(convert_to_exit_code(swapped_count == selected_count))
 }
 
-/// Sends concurrently, and returns the number of nodes that accepted.
-fn send_requests(requests: Vec<SwapRequest>) -> usize {
+/// Sends concurrently, and returns each validator that accepted, with whether its swap is confirmed.
+fn send_requests(requests: Vec<SwapRequest>) -> Vec<(ValidatorId, bool)> {
     let results: Vec<_> = std::thread::scope(|scope| {
         let threads = Vec::from_iter(requests.into_iter().map(|SwapRequest { node, declaration, replacement }| {
-            scope.spawn(move || node.admin.swap_executor(declaration, replacement))
+            scope.spawn(move || -> Result<_> {
+                node.admin.swap_executor(declaration.clone(), replacement)?;
+                Ok((node.validator, declaration.is_none_or(|declaration| node.wait_for_confirmation(&declaration))))
+            })
         }));
         threads.into_iter().flat_map(|thread| thread.join()).collect()
     });
-    let errors = results.iter().filter_map(|result| result.as_ref().err());
-    results.len() - errors.inspect(|error| print_progress!("error: {error:#}")).count()
+    results.into_iter().flat_map(|result| result.inspect_err(|error| print_progress!("error: {error:#}"))).collect()
 }
 
 fn find_implementation(names: &[String], name: &str) -> Result<ImplementationId> {

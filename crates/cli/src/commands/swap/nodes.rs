@@ -10,16 +10,20 @@ use qledger_node::Config;
 use qledger_node::admin::{AdminClient, AdminStatus};
 use qledger_node::key_file::open_key;
 use qledger_quorum::{VoterModel, verify_declaration};
+use qledger_registry::READINESS_POLL_INTERVAL;
 use qledger_schema::ExecutorState;
 use qledger_types::{ChainVerifier, Declaration, Genesis, ImplementationId, Signable, Signed, ValidatorId};
 
 use super::Arguments;
-use super::declaration::build_next_declaration;
+use super::declaration::{build_next_declaration, is_recorded};
 use super::target::select_validators;
 use crate::output::print_progress;
 
 /// A node that is slower than this does not delay the swap of the others.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The time in which a node's signer must sync a declaration.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A running validator that may be swapped.
 pub struct Node {
@@ -51,6 +55,21 @@ impl Node {
         let declaration =
             build_next_declaration(&self.status.membership, &self.status.declarations, self.validator, implementation)?;
         self.verify_declaration(declaration.try_sign(&self.status.chain_id, &open_key(path)?)?)
+    }
+
+    /// Returns whether the node lists `declaration` within `CONFIRMATION_TIMEOUT`, which it does once its signer has it.
+    pub fn wait_for_confirmation(&self, declaration: &Declaration) -> bool {
+        let deadline = Instant::now() + CONFIRMATION_TIMEOUT;
+        let is_confirmed = |status: AdminStatus| {
+            status.declarations.contains(declaration) || is_recorded(&status.membership, declaration)
+        };
+        while !self.admin.get_status().is_ok_and(is_confirmed) {
+            if Instant::now() >= deadline {
+                return false;
+            }
+            std::thread::sleep(READINESS_POLL_INTERVAL);
+        }
+        true
     }
 
     pub fn verify_declaration(&self, declaration: Signed<Declaration>) -> Result<Signed<Declaration>> {

@@ -11,7 +11,7 @@ use qledger_node::key_file::open_key;
 use qledger_quorum::{VoterModel, verify_declaration};
 use qledger_types::{ChainVerifier, Declaration, Signable, Signed};
 
-use super::declaration::{build_next_declaration, read_declaration_file};
+use super::declaration::{build_next_declaration, is_recorded, read_declaration_file};
 use super::effect::{Targets, check_finality_continues, check_quorum_remains, print_effect};
 use super::target::{TargetPolicy, select_validators};
 use super::{Arguments, find_implementation, report_swaps};
@@ -121,12 +121,7 @@ async fn send_until_confirmed(
             reports.push(fetch_report(index));
         }
         match client.get_recent_membership().await {
-            Ok(recorded) => unconfirmed.retain(|declaration| {
-                !recorded.get_active(declaration.validator).is_some_and(|member| {
-                    member.declaration_sequence >= declaration.sequence
-                        && member.implementation == declaration.implementation
-                })
-            }),
+            Ok(recorded) => unconfirmed.retain(|declaration| !is_recorded(&recorded, declaration)),
             Err(error) => last_error = Some(error),
         }
     }

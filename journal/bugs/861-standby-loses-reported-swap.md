@@ -1,0 +1,12 @@
+# Bug 861: a swap is reported although a standby then votes without it
+
+A model tester found it in the fix of bug 602. `swap` exited with 0 while the signer was down. The standby then got the signer and kept the faulty executor, and the repeated command claimed that the validator already ran the target.
+
+**Cause.** A node listed its own swap before its signer had it. Without the signer it reaches no peer, so nobody else could learn it.
+
+**Fix.** A node's status lists its own swap only once the signer has synced it. `swap` waits for that, through the socket as through the API, and otherwise exits with 3 and names the standby.
+The node still keeps the swap, and hands it over when it gets the signer. Passing it through a signer that serves another node was rejected, because that signer may be down too.
+
+**Test.** `test_bug_861_*` in `testing/regressions`.
+
+**Cost.** `swap --config` waits for one sync of the signer, or 10 s without one. Until the signer has the swap, the node refuses one to another target.

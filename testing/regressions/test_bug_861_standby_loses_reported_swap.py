@@ -1,0 +1,24 @@
+"""A swap that the signer has not stored must not be reported as done, because a standby would vote without it."""
+
+from cluster import Cluster
+from cluster_operations import configure_remote_signer
+from polling import wait_for_value
+
+PRIMARY, STANDBY = 0, 4
+
+
+def test_bug_861_swap_is_confirmed_only_by_the_node_that_holds_the_signer():
+    with Cluster(interval_ms=500) as cluster:
+        signer_command = configure_remote_signer(cluster, cluster.reserve_address(), PRIMARY, STANDBY)
+        cluster.start_process("signer", *signer_command)
+        cluster.start_network()
+        cluster.stop_processes("signer")
+        wait_for_value(lambda: cluster.get_status(PRIMARY, "state") != "live")
+        command = "swap --to=sharded --allow-no-quorum --operator-key=operators/0.key --config=nodes/{}/node.toml"
+        for _ in range(2):
+            assert "have not stored the swap" in cluster.run_command(command.format(PRIMARY), expected_status=3)
+        cluster.stop_processes(PRIMARY)
+        cluster.start_process("signer", *signer_command)
+        cluster.start_nodes(STANDBY)
+        cluster.wait_until_voting(STANDBY)
+        assert "Swapped 1 of 1" in cluster.run_command(command.format(STANDBY))
