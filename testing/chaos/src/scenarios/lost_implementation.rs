@@ -1,6 +1,8 @@
 //! Every validator of one smaller implementation is killed, and then those of two.
 
-use anyhow::{Result, ensure};
+use std::cell::Cell;
+
+use anyhow::{Result, bail, ensure};
 use qledger_replica::ExecutorState;
 use qledger_schema::{HaltCause, Status};
 use serde_json::Map;
@@ -20,6 +22,7 @@ pub const SCENARIO: Scenario = Scenario {
 };
 
 const MINORITIES: [&str; 3] = ["sharded", "paged", "tree"];
+const MAX_RESTART_COUNT: usize = 3;
 
 fn count_ready_executors(status: &Status) -> usize {
     status.executors.iter().filter(|executor| executor.state == ExecutorState::Ready).count()
@@ -45,6 +48,26 @@ fn run(harness: &mut Harness, case: &str) -> Result<()> {
     Ok(())
 }
 
+/// A cross-check keeps running once started, and would hide the cost of a loss. One late vote after the restart starts
+/// one too (C23), so only another restart can then establish this precondition.
+fn restart_without_cross_checks(harness: &mut Harness, majority: &[usize]) -> Result<()> {
+    for _ in 0..MAX_RESTART_COUNT {
+        kill_nodes(harness, majority)?;
+        restart_until_voting(harness, majority)?;
+        harness.wait_for_blocks(2)?;
+        let has_cross_check = Cell::new(false);
+        harness.wait_for_statuses("they run an executor", majority, |status| {
+            has_cross_check.set(has_cross_check.get() || status.executors.len() > 1);
+            !status.executors.is_empty()
+        })?;
+        if !has_cross_check.get() {
+            return Ok(());
+        }
+        harness.log("a cross-check has started although every validator runs");
+    }
+    bail!("nodes {majority:?} started a cross-check after each of {MAX_RESTART_COUNT} restarts, expected none")
+}
+
 /// Returns the longest block interval without `implementation`, in milliseconds.
 fn lose_one(harness: &mut Harness, implementation: &str, is_warm: bool) -> Result<u64> {
     let (majority, victims) = (harness.devnet.list_nodes_of("flat"), harness.devnet.list_nodes_of(implementation));
@@ -52,11 +75,7 @@ fn lose_one(harness: &mut Harness, implementation: &str, is_warm: bool) -> Resul
         harness
             .wait_for_statuses("their cross-checks are ready", &majority, |status| count_ready_executors(status) > 1)?;
     } else {
-        // A cross-check keeps running once started, and would hide the cost of this loss.
-        kill_nodes(harness, &majority)?;
-        restart_until_voting(harness, &majority)?;
-        harness.wait_for_blocks(2)?;
-        harness.wait_for_statuses("they run no cross-check", &majority, |status| status.executors.len() == 1)?;
+        restart_without_cross_checks(harness, &majority)?;
     }
     let first_height = harness.get_height();
     kill_nodes(harness, &victims)?;
