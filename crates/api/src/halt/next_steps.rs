@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use qledger_quorum::{VoterModel, plan_cross_checks};
 use qledger_replica::ReplicaStatus;
 use qledger_schema::{NextStep, ResultReport, VoteReport};
-use qledger_types::ValidatorId;
+use qledger_types::{Validator, ValidatorId};
 
 use super::findings::has_failed_check;
 use super::{group_by_operator, is_contested};
@@ -56,6 +56,33 @@ fn describe_swap_shortfall(
     };
     let alternative = target.map_or(String::new(), |(_, name)| format!(", or the swaps need `--to {name}`"));
     format!(" Swaps to the default targets do not suffice: {requirement}{alternative}.")
+}
+
+/// A validator that swaps and then falls silent raises its target's threshold, and may never return. Names the smallest
+/// operator whose swap gives `working` a quorum without it.
+fn build_counter_swap_step(model: &VoterModel, working: &BTreeSet<ValidatorId>) -> Option<NextStep> {
+    let current = model.build_membership();
+    let has_swapped = |(id, validator): (ValidatorId, &Validator)| {
+        !working.contains(&id)
+            && (validator.declaration_sequence > 0 || model.recorded.get_active(id) != Some(validator))
+    };
+    if !current.list_active().any(has_swapped) || model.can_form_quorum(working) {
+        return None;
+    }
+    group_by_operator(&current, working.iter().copied()).into_iter().rev().find_map(|entry| {
+        let (name, ids) = (0..).zip(&current.implementations).find_map(|(target, name)| {
+            // `swap` refuses a validator that already runs the target.
+            let needs_swap = |id: &&ValidatorId| current.get_active(**id).is_some_and(|own| own.implementation != target);
+            let ids = entry.validators.iter().filter(needs_swap);
+            let is_enough = model.apply_swaps(ids.clone().map(|id| (*id, target))).can_form_quorum(working);
+            is_enough.then(|| (name, Vec::from_iter(ids.map(ToString::to_string)).join(",")))
+        })?;
+        Some(build_step(format!(
+            "A missing validator has swapped. If it does not return, {} can end the halt with `qledger swap --validators \
+             {ids} --to {name}`, provided that it has a correct program for {name}.",
+            entry.operator
+        )))
+    })
 }
 
 /// `None` unless standing votes fail SW1, and so keep `working` from a quorum.
@@ -162,6 +189,7 @@ pub(super) fn list_next_steps(status: &ReplicaStatus, votes: &VoteReport) -> Vec
     } else if !is_dispute && !model.can_form_quorum(&working) {
         steps.push(build_voting_step(working.clone()));
     }
+    steps.extend(build_counter_swap_step(model, &working).filter(|_| !is_dispute));
     steps.extend(build_standing_step(model, &working));
     for report in votes.results.iter().filter(|report| report.result.is_some() && !has_failed_check(status, report)) {
         let voters: BTreeSet<_> = report.validators.iter().copied().collect();

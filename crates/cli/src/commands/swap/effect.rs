@@ -99,6 +99,9 @@ pub fn print_effect(
         format_share(evaluation.voted_stake - largest_voted, total_stake),
         format_share(evaluation.voted_stake, total_stake)
     );
+    let everyone = current.list_active().map(|(id, _)| id).collect();
+    let [before, after] = [model, &swapped].map(|model| format_share(model.compute_margin(&everyone), total_stake));
+    print_line!("With every validator voting, the halt margin is {before} now, and {after} after the swap.");
     print_suggestion(model, states, targets, suggested);
 }
 

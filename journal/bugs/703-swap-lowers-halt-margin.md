@@ -1,0 +1,15 @@
+# Bug 703: A small validator swaps, falls silent and halts the chain
+
+**Open in part.** Found by model reviewers and a model tester.
+
+**How it showed.** A validator with 5.6% of the stake swapped from `tree` to `paged`, and stopped. Finality halted, although the manual stated 6%, and the report advised only restarting that validator.
+
+**Cause.** A recorded swap adds the stake to its target, whose other validators then hold under two thirds of it (Q2).
+
+**Done.** `swap` prints the margin before and after. The halt report names an operator whose swap ends the halt, and says so if swaps have left no possible quorum. Validators announce a swap at once (SW5), so two swaps escape the command's check only if each is sent before the other's check. The fault model states the figure. A rotation to a key that nobody holds, which no operator could undo, is refused (bug 704).
+
+**Open.** The halt itself, the simultaneous swaps, a swap of a validator that cannot vote for another reason, and the pause of a rotation.
+
+**Options.** None was built. A refusal in the command stops no Byzantine operator, and would refuse the runbook's swap away from a faulty minority, which also lowers the margin. Leaving a silent validator out of its target's stake changes Q2, and two nodes could then count one certificate differently. A block rule against such declarations needs a new consensus version, and cannot tell a recovery from an attack. Refusing a rotation while the quorum needs that validator would keep a stolen key in use, and the 62% validator could never rotate.
+
+**Test.** `test_bug_703_report_names_a_swap_that_ends_the_halt` fails on 04284e4. `test_bug_703_swap_and_silence_of_a_small_validator_cause_no_halt` is an expected failure.
