@@ -53,6 +53,23 @@ tests:
           - { labels: '{alertname="QledgerReloadFailed",instance="observers"}', value: 1 }
           - { labels: '{alertname="QledgerDamagedStorage",instance="damaged"}', value: 1 }
           - { labels: '{alertname="QledgerArchiveFailing",instance="archive"}', value: 1 }
+  - name: an event before the first sample alerts for an hour, and a jailed validator until its pardon
+    interval: 1m
+    input_series:
+      - { series: 'qledger_damaged_records_total{instance="new"}', values: "_x70 1x100" }
+      - { series: 'qledger_uptime_seconds{instance="new"}', values: "_x70 10+60x100" }
+      - { series: 'qledger_damaged_records_total{instance="restarted"}', values: "1x170" }
+      - { series: 'qledger_uptime_seconds{instance="restarted"}', values: "10+60x69 10+60x100" }
+      - { series: 'qledger_jailed_validators{instance="jailed"}', values: "0x69 1x50 0x50" }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertstate="firing"}', eval_time: 65m, exp_samples: [] }
+      - expr: 'count by (alertname, instance) (ALERTS{alertstate="firing"})'
+        eval_time: 75m
+        exp_samples:
+          - { labels: '{alertname="QledgerDamagedStorage",instance="new"}', value: 1 }
+          - { labels: '{alertname="QledgerDamagedStorage",instance="restarted"}', value: 1 }
+          - { labels: '{alertname="QledgerEquivocation",instance="jailed"}', value: 1 }
+      - { expr: 'ALERTS{alertstate="firing"}', eval_time: 135m, exp_samples: [] }
   - name: blocks that stay incomplete alert after six hours
     interval: 1m
     input_series:

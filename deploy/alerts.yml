@@ -1,4 +1,5 @@
 # Prometheus alert rules for a scrape job named qledger. Test them with `promtool test rules deploy/alerts-test.yml`.
+# `increase` misses an event before a process's first sample, so each rule with it also tests for a counter that is new.
 groups:
   - name: qledger
     rules:
@@ -35,7 +36,7 @@ groups:
         expr: qledger_disputed == 1 or delta(qledger_last_dispute_height[10m]) > 0
         labels: { severity: critical }
         annotations:
-          summary: Executors disagree about a block. Run `qledger dispute` now, while its parent state is stored.
+          summary: Executors disagree about a block. Run `qledger dispute`, as docs/halt-runbook.md describes.
       - alert: QledgerDiverged
         expr: qledger_state{state="diverged"} == 1
         labels: { severity: critical }
@@ -66,6 +67,7 @@ groups:
       - alert: QledgerExecutorFailed
         expr: >-
           increase(qledger_executor_failures_total[10m]) > 0
+          or (qledger_executor_failures_total > 0 unless (qledger_executor_failures_total offset 10m and qledger_uptime_seconds > 600))
           or max without (implementation, role, state) (qledger_executor{state=~"failed|contradicted"})
         labels: { severity: warning }
         annotations:
@@ -101,22 +103,31 @@ groups:
         annotations:
           summary: The tokens file, the TLS certificate or the observers file is invalid. The node's log has the cause.
       - alert: QledgerEquivocation
-        expr: increase(qledger_evidence_found_total[1h]) > 0
+        expr: >-
+          qledger_jailed_validators > 0
+          or increase(qledger_evidence_found_total[1h]) > 0
+          or (qledger_evidence_found_total > 0 unless (qledger_evidence_found_total offset 1h and qledger_uptime_seconds > 3600))
         labels: { severity: warning }
         annotations:
-          summary: A validator signed conflicting messages. See `qledger evidence list`.
+          summary: A validator signed conflicting messages, or is still jailed for that. See `qledger evidence list`.
       - alert: QledgerDuplicateValidator
-        expr: increase(qledger_foreign_votes_total[1h]) > 0
+        expr: >-
+          increase(qledger_foreign_votes_total[1h]) > 0
+          or (qledger_foreign_votes_total > 0 unless (qledger_foreign_votes_total offset 1h and qledger_uptime_seconds > 3600))
         labels: { severity: critical }
         annotations:
           summary: Another process has voted with this validator's key. Stop it, or rotate the key.
       - alert: QledgerConflictingHistory
-        expr: increase(qledger_history_conflicts_total[1h]) > 0
+        expr: >-
+          increase(qledger_history_conflicts_total[1h]) > 0
+          or (qledger_history_conflicts_total > 0 unless (qledger_history_conflicts_total offset 1h and qledger_uptime_seconds > 3600))
         labels: { severity: critical }
         annotations:
           summary: A peer holds another certified history. Compare `qledger header` with the other operators.
       - alert: QledgerArchiveFailing
-        expr: increase(qledger_archive_errors_total[1h]) > 0
+        expr: >-
+          increase(qledger_archive_errors_total[1h]) > 0
+          or (qledger_archive_errors_total > 0 unless (qledger_archive_errors_total offset 1h and qledger_uptime_seconds > 3600))
         labels: { severity: warning }
         annotations:
           summary: The archive store is unavailable or returned damaged data. The node's log has the cause.
@@ -127,7 +138,9 @@ groups:
         annotations:
           summary: Stored blocks have lacked their transactions or their index for hours. Check the peers and the log.
       - alert: QledgerDamagedStorage
-        expr: increase(qledger_damaged_records_total[1h]) > 0
+        expr: >-
+          increase(qledger_damaged_records_total[1h]) > 0
+          or (qledger_damaged_records_total > 0 unless (qledger_damaged_records_total offset 1h and qledger_uptime_seconds > 3600))
         labels: { severity: warning }
         annotations:
           summary: A stored record failed its checksum. Check the disk.

@@ -6,7 +6,7 @@ Found by an independent model tester.
 
 **Cause.** The command took this kind of change to be in effect without reading anything.
 
-**Fix.** The admin status has the consensus version, and `submit` tests it. `membership list` still does not show it, because the HTTP API lacks it.
+**Fix.** The admin status has the consensus version, and `submit` tests it. `/v1/status` and `membership list` show it.
 
 **Test.** `test_bug_601_submit_succeeds_only_for_a_recorded_upgrade` fails on 04284e4.
 

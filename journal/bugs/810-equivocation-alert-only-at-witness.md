@@ -1,11 +1,13 @@
-# Bug 810: `QledgerEquivocation` fires only for the node that found the evidence, not for the jailed validator or any other node
+# Bug 810: `QledgerEquivocation` fires only for the node that found the evidence
 
-**Open.** A model tester found it on 04284e4.
+A model tester found it on 04284e4.
 
-**How it showed.** Prometheus with deploy/alerts.yml scrapes four validators. Validator 0 signs two proposals for one slot, and a block records the proof. All nodes list it, but the alert fires only for the witness (4 of 4 runs with evidence). An operator scrapes only its own nodes, so the offender's operator is not told.
+**How it showed.** A block recorded a double proposal, and all nodes listed it. The alert fired only for the witness, so the offender's operator was not told.
 
-**Cause.** Only `publish_operation` (crates/replica/src/evidence.rs) reports `EvidenceFound`. Evidence from a peer or from a finalized block increments nothing.
+**Cause.** The rule used a counter that only the finder increments.
 
-**Suggested fix.** Export a gauge of jailed validators from the membership, and alert on it. It survives a restart, and clears at `unjail`.
+**Fix.** Every node exports `qledger_jailed_validators` from its membership, and the alert also fires on that, until `unjail` or a removal.
 
-**Test.** `testing/regressions/test_bug_810_equivocation_alert_only_at_witness.py`, an expected failure.
+**Test.** `test_bug_810_equivocation_alert_fires_for_every_node`, an extended test, and a case in `deploy/alerts-test.yml`.
+
+**Cost.** The alert lasts as long as a validator is jailed.

@@ -1,13 +1,13 @@
-# Bug 811: `QledgerDamagedStorage` does not fire for a damaged signing record, or for damage that a start finds after an outage of over an hour
+# Bug 811: `QledgerDamagedStorage` misses damage that a start finds
 
-**Open.** A model tester found it on 04284e4.
+A model tester found it on 04284e4.
 
-**How it showed.** One node starts with a flipped bit in `format`, while Prometheus has no sample of it in the last hour. Another starts with both copies in `signing` damaged. Both log the damage, and neither raises the alert (3 of 3 runs).
+**How it showed.** A node started with a damaged `format` and no earlier sample, and another with a damaged `signing`. Neither raised the alert.
 
-**Cause.** In the first case the counter is already 1 in its first sample, so `increase(...[1h])` is 0. In the second, crates/storage/src/signer_file.rs and record_file.rs do not call `report_damage`.
+**Cause.** `increase` is 0 for a counter that is 1 in its first sample. Damage to `signing` was not counted.
 
-**Elsewhere** (not run). `QledgerEquivocation`, `QledgerDuplicateValidator`, `QledgerConflictingHistory` and `QledgerExecutorFailed` also miss an event before the first scrape.
+**Fix.** It is counted now. Damage to `disputed-block` is still only logged. All six rules on event counters also fire for a positive counter of a process that is younger than the range, by the new `qledger_uptime_seconds`, or that had no sample at its start. A remote signer has no metrics, so there only its log and the node's `qledger_abstaining` show it.
 
-**Suggested fix.** Add `or (X > 0 unless X offset 1h)` to those rules, or export the time of the last event. Count damage to record files.
+**Test.** Both tests in `test_bug_811_damage_at_start_raises_no_alert.py` fail on 04284e4. `deploy/alerts-test.yml` also covers a restart with an equal count.
 
-**Test.** `testing/regressions/test_bug_811_damage_at_start_raises_no_alert.py`, an expected failure.
+**Cost.** An hour after a gap in the samples, an older event of the same process alerts again for the length of that gap.

@@ -8,11 +8,10 @@ from alert_monitor import AlertMonitor
 from cluster import Cluster
 from cluster_operations import cause_double_proposal
 from polling import wait_for_value
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 
 @pytest.mark.extended("can take over two minutes")
-@mark_known_bug(810)
 def test_bug_810_equivocation_alert_fires_for_every_node():
     with Cluster(interval_ms=100) as cluster:
         cluster.start_network()

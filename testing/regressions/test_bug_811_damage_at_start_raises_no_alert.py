@@ -4,7 +4,7 @@ from alert_monitor import AlertMonitor
 from cluster import Cluster
 from polling import poll_until, wait_for_value
 from process_faults import flip_bit
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 
 def has_alert_after_start(cluster, monitor):
@@ -13,7 +13,6 @@ def has_alert_after_start(cluster, monitor):
     return poll_until(lambda: 3 in monitor.list_alerted_nodes("QledgerDamagedStorage"), 15)
 
 
-@mark_known_bug(811)
 def test_bug_811_alert_fires_without_an_earlier_sample():
     with Cluster(interval_ms=500) as cluster:
         cluster.start_network()
@@ -24,7 +23,6 @@ def test_bug_811_alert_fires_without_an_earlier_sample():
             assert has_alert
 
 
-@mark_known_bug(811)
 def test_bug_811_alert_fires_for_a_damaged_signing_record():
     with Cluster(interval_ms=500) as cluster:
         cluster.start_network()

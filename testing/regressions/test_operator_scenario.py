@@ -20,6 +20,7 @@ STEP_NAMES = ["swap"] * 4 + ["change"] * 3 + ["crash"] * 3 + ["restart"] * 2 + [
 # It never stops, so that one node can always be asked.
 REPORTING_NODE = 1
 MAX_REMEDY_COUNT = 4
+NO_ADVICE = "Enough validators are connected, but they finalize no block"
 
 
 def list_stopped(cluster: Cluster) -> list[int]:
@@ -41,22 +42,25 @@ def install_patch(cluster: Cluster, index: int) -> None:
     cluster.run_command(f"swap --config=nodes/{index}/node.toml --program", find_program("qledger-executor-flat"))
 
 
+def is_transient(cluster: Cluster, report: Any) -> bool:
+    """Whether the report describes a validator that is still starting, or a round that is still collecting votes."""
+    unavailable = {index for entry in report["unavailable_operators"] for index in entry["validators"]}
+    is_starting = any(
+        cluster.get_status(index, "state") != "diverged" for index in unavailable if index in cluster.processes
+    )
+    return is_starting or report["remedies"][0].startswith(("Enough validators report no fault", NO_ADVICE))
+
+
 def wait_for_block_or_halt(cluster: Cluster) -> Any:
     """Return None after 3 blocks, or else a halt report whose advice has been constant for 30 polls."""
     height, history = cluster.get_height(REPORTING_NODE) + 3, []
 
     def poll_report() -> Any:
         report = fetch_report(cluster)
-        history.append(report["remedies"] if report["is_halted"] else None)
-        is_starting = any(
-            (status := cluster.get_json(index, "/v1/status")).get("state") in (None, "syncing")
-            and status.get("height", 0) < report["height"]
-            for index in cluster.indexes
-            if index in cluster.processes
-        )
-        is_constant = report["is_halted"] and not is_starting and history[-30:] == [report["remedies"]] * 30
-        return report if report["height"] >= height or is_constant else None
+        history.append(report["remedies"] if report["is_halted"] and not is_transient(cluster, report) else None)
+        return report if report["height"] >= height or history[-30:] == [report["remedies"]] * 30 else None
 
+    # A halt that keeps a transient report, and so names no cause, fails with a timeout.
     report = wait_for_value(poll_report)
     return report if report["height"] < height else None
 
@@ -65,18 +69,18 @@ def follow_report(cluster: Cluster, report: Any, has_triggered_bug: bool) -> Non
     """Check the reported cause, and do what the report says."""
     print("report:", report["cause"], report["remedies"])
     assert report["cause"] != "dispute" or has_triggered_bug
+    assert list_stopped(cluster) or "Restarting or reconnecting" not in str(report["remedies"])
     text = " ".join(report["remedies"])
-    assert "they finalize no block" not in text
     named = re.findall(r"(?:is|are) enough: ([^.]*)|the validators of ([^:.]*) must also vote", text)
     for index in sorted({int(number) for number in re.findall(r"operator-(\d+)", str(named))}):
         if index not in cluster.processes:
             cluster.start_nodes(index)
         elif cluster.get_status(index, "state") == "diverged":
             install_patch(cluster, index)
-        elif report["cause"] != "dispute":
-            print(f"validator {index} is named, and has the problem {cluster.get_status(index, 'problem')!r}")
-    for step in (step for step in report["next_steps"] if step["swap_from"]):
-        assert step["swap_from"] == ["flat"]
+    # With a step for each result, the operators replay the block, and find that flat is wrong.
+    swap_steps = [step for step in report["next_steps"] if step["swap_from"] == ["flat"]]
+    assert bool(swap_steps) == (report["cause"] == "dispute")
+    for step in swap_steps:
         for index in map(int, re.findall(r"operator-(\d+) \(", step["text"])):
             if "--program" in step["text"]:
                 install_patch(cluster, index)

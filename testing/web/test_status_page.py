@@ -69,6 +69,7 @@ def test_live_figures_and_lookup(page: Page, devnet: Devnet) -> None:
         (f" {account} ", "Balance4,000"),
         (transactions[0].id.hex(), "settled"),
         ("99999", "account 99999 does not exist"),
+        ("9999999999", "account 9999999999 does not exist"),
         (MARKUP, f'"{MARKUP}" is neither'),
     ]:
         submit_lookup(page, text)
@@ -107,6 +108,17 @@ def test_state_sync_progress_is_shown_without_a_halt_report(page: Page, devnet: 
     expect(page.locator("#notice")).to_contain_text("fetching chunks, 3 of 8 chunks")
     expect(page.locator("#notice-items li")).to_have_text(MARKUP)
     expect(page.locator("#identity")).to_contain_text(MARKUP)
+
+
+def test_page_states_nothing_that_it_cannot_know(page: Page, devnet: Devnet) -> None:
+    status = fetch_json(devnet, "status") | {"state": "syncing", "network_height": 0, "validator": None}
+    page.route("**/v1/status", lambda route: route.fulfill(json=status))
+    page.goto(devnet.urls[0])
+    expect(page.locator("#notice")).to_contain_text("The network has reported no height yet.")
+    expect(page.locator("#disputes")).to_have_text("Unknown: an observer gets no votes.")
+    expect(page).to_have_title("qledger: syncing")
+    page.evaluate("() => { Object.defineProperty(document, 'hidden', {value: true}); }")
+    expect(page).to_have_title("qledger")
 
 
 def test_dispute_names_only_the_implementations_of_each_result(page: Page, devnet: Devnet) -> None:

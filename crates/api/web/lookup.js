@@ -2,6 +2,7 @@
 
 import { createElement, createTable, fetchJson, formatInteger, getElement, setChildren, sleepFor } from "./common.js";
 
+const MAX_ACCOUNT_ID = 2 ** 32 - 1;
 const RECENT_ENTRY_COUNT = 8;
 const REFRESH_INTERVAL_MS = 1000;
 const STATUS_NOTES = {
@@ -117,6 +118,9 @@ async function lookUpText(text) {
   for (const [pattern, lookUpMatch] of LOOKUPS) {
     const match = pattern.exec(text);
     if (!match) continue;
+    if ([lookUpAccount, lookUpPayment].includes(lookUpMatch) && Number(match[1]) > MAX_ACCOUNT_ID) {
+      throw new Error(`account ${match[1]} does not exist: the highest possible id is ${MAX_ACCOUNT_ID}`);
+    }
     return lookUpMatch(fetchJson, ...match.slice(1)).catch(async (error) => {
       if (error.code !== "partitioned") throw error;
       const { height } = await fetchJson("status");

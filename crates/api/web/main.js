@@ -135,7 +135,7 @@ async function refreshPage() {
   renderNotice(status, halt);
   renderMargin(halt, status.validator === null);
   renderMetrics(status, halt?.is_halted);
-  if (halt) renderVotes(halt);
+  if (halt) renderVotes(halt, status.validator === null);
   const executors = status.executors.map((executor) => [
     executor.implementation,
     executor.is_primary ? "primary" : "cross-check",
@@ -163,6 +163,8 @@ async function pollNode() {
     clearTimeout(timer);
     renderConnection(error);
   }
+  // A hidden page does not poll, so its title must state nothing.
+  if (document.hidden) document.title = "qledger";
   setTimeout(pollNode, POLL_INTERVAL_MS);
 }
 
@@ -175,6 +177,8 @@ getElement("token-form").addEventListener("submit", (event) => {
   // fetch throws on a header value with other characters.
   if (!/^[\x21-\x7e]+$/.test(token)) return;
   setToken(token);
+  blocks.clear();
+  membership = null;
   isMonitoringToken = false;
   needsToken = false;
   getElement("token-form").hidden = true;

@@ -53,7 +53,8 @@ function describeProblem(status, halt) {
   if (status.state !== "syncing") return status.problem && ["warning", "This node's service is limited", formatSentence(status.problem), []];
   const { sync } = status;
   const progress = sync ? ` State sync: ${sync.phase}, ${sync.completed_chunk_count} of ${sync.total_chunk_count} chunks.` : "";
-  const text = `The network is at height ${formatInteger(status.network_height)}.${progress} ${formatSentence(status.problem)}`;
+  const height = status.network_height > 0 ? `has reached height ${formatInteger(status.network_height)}` : "has reported no height yet";
+  const text = `The network ${height}.${progress} ${formatSentence(status.problem)}`;
   return ["warning", "This node is catching up", text, sync?.rejected_peers ?? []];
 }
 

@@ -86,7 +86,7 @@ export function renderMargin(halt, isObserver) {
   setText("missing-operators", missing.length > 0 ? `No vote seen from ${missing.join(", ")}.` : "");
 }
 
-export function renderVotes(halt) {
+export function renderVotes(halt, isObserver) {
   const votes = halt.is_halted ? halt.votes : (halt.previous_votes ?? halt.votes);
   setText("votes-title", `${votes.results.length > 1 ? "Competing results" : "Votes"} at height ${formatInteger(votes.height)}`);
   const cards = votes.results.map((report) => createResultCard(report, halt.implementations, halt.min_implementations));
@@ -96,5 +96,6 @@ export function renderVotes(halt) {
   const listVoters = (report) => halt.implementations.filter((name) => report.stake_by_implementation[name] > 0);
   const formatResult = (report) => `${listVoters(report).join(" + ")} (${formatStake(report)})`;
   const disputes = halt.disputes.map(({ height, results }) => [formatInteger(height), results.map(formatResult).join(" against ")]);
-  setChildren("disputes", [createTable(["Height", "Results"], disputes, "None at a finalized height.")]);
+  const emptyText = isObserver ? "Unknown: an observer gets no votes." : "None at a finalized height.";
+  setChildren("disputes", [createTable(["Height", "Results"], disputes, emptyText)]);
 }

@@ -1,6 +1,6 @@
 //! Counters and timings that accumulate while the node runs. `status_metrics` adds the gauges.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
@@ -18,6 +18,7 @@ type Histograms<Labels> = Family<Labels, Histogram>;
 
 pub struct Metrics {
     registry: Registry,
+    pub start_time: Instant,
     stage_seconds: Histograms<Label>,
     transfer_seconds: Histograms<Label>,
     step_seconds: Histograms<Label>,
@@ -90,6 +91,7 @@ impl Metrics {
             history_conflicts: register_metric(registry, "history_conflicts", "Conflicting certified histories seen"),
             failed_rounds: register_metric(registry, "failed_rounds", "Rounds that ended without a decision"),
             registry: root,
+            start_time: Instant::now(),
         }
     }
 

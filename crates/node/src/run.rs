@@ -184,6 +184,7 @@ pub(crate) fn start_node(config: Config, interceptor: Arc<dyn Interceptor>) -> R
         ));
     }
     node.runtime.spawn(crate::dispute_file::store_disputes(Arc::downgrade(&node)));
+    node.runtime.spawn(crate::admin::saved_dispute::save_disputes(Arc::downgrade(&node)));
     node.runtime.spawn(crate::program_check::watch_programs(Arc::downgrade(&node)));
     let ingress = Ingress::new(node.clone(), SyncServer::start(&node)?);
     node.network.start_tasks(listener, Arc::new(ingress), &node.runtime);

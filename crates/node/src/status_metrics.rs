@@ -80,6 +80,7 @@ pub fn render_status(node: &Node) -> String {
             (status.validator.is_some() || is_retired).into(),
         );
     }
+    scrape.add_gauge("uptime_seconds", "Time since the node started", node.metrics.start_time.elapsed().as_secs_f64());
     add_disk_gauges(&mut scrape, &node.config.data_dir);
     if let Some(ledger) = node.get_ledger() {
         let storage = ledger.get_statistics();
@@ -164,6 +165,8 @@ fn add_replica_gauges(scrape: &mut Scrape, status: &ReplicaStatus) {
         "The height of two conflicting certificates, or 0",
         status.fork_height.unwrap_or(0) as f64,
     );
+    let jailed_count = status.membership.list_active().filter(|(_, validator)| validator.is_jailed()).count();
+    scrape.add_gauge("jailed_validators", "Validators with recorded evidence and no pardon", jailed_count as f64);
     scrape.add_gauge("round", "The round at the height being decided", status.round.into());
     scrape.add_gauge("backlog_transactions", "Unfinalized transactions in all lanes", status.backlog_count as f64);
     scrape.add_gauge("intake_capacity", "Transactions that this node still accepts", status.intake_capacity as f64);

@@ -25,10 +25,11 @@ pub enum AdmissionError {
     ForeignAccount { account: AccountId, member: MemberId },
     #[error(
         "the change would halt the chain: the ready validators would form no quorum ({}). A joining node is ready once \
-         it has caught up as an observer of this node. {count} are disconnected, behind or not voting, among them {names:?}",
-        failed_clauses.join(", ")
+         it has caught up as an observer of this node. {count} are disconnected, behind or not voting, among them {names:?}{}",
+        failed_clauses.join(", "),
+        if *has_standing_swap { ". A standing swap is active, whose votes need three other implementations" } else { "" }
     )]
-    NoQuorum { failed_clauses: Vec<&'static str>, count: usize, names: Vec<String> },
+    NoQuorum { failed_clauses: Vec<&'static str>, count: usize, names: Vec<String>, has_standing_swap: bool },
     #[error(
         "the validators that support rule version {version} would form no quorum{condition}; {count} are disconnected, \
          still importing or run an older executor, among them {names:?}"
@@ -104,7 +105,13 @@ impl Readiness<'_> {
             return Ok(());
         }
         let (count, names) = self.list_names(|id| !self.nodes.contains_key(&id));
-        Err(AdmissionError::NoQuorum { failed_clauses: evaluation.list_failed_clauses(), count, names })
+        let has_standing_swap = self.nodes.values().any(|node| node.declaration.is_some_and(|swap| swap.is_standing()));
+        Err(AdmissionError::NoQuorum {
+            failed_clauses: evaluation.list_failed_clauses(),
+            count,
+            names,
+            has_standing_swap,
+        })
     }
 
     /// No change undoes an upgrade. So it is also refused if the loss of one operator or implementation would then
@@ -200,6 +207,7 @@ mod tests {
             nodes[0].declaration = Some(Declaration { validator: 0, implementation: 1, sequence });
             let error = check_readiness(&build_membership(), &action, &nodes).unwrap_err();
             assert!(matches!(error, AdmissionError::NoQuorum { .. }), "{error}");
+            assert_eq!(error.to_string().contains("standing swap"), sequence == 0, "{error}");
         }
     }
 

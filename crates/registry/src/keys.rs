@@ -11,7 +11,7 @@ pub fn check_entry_keys(entry: &ValidatorEntry) -> Result<(), UnusableKey> {
 /// Checks every key that `operation` would store in the membership.
 pub fn check_operation_keys(operation: &Operation) -> Result<(), UnusableKey> {
     match operation {
-        Operation::Rotation(rotation) => rotation.key.check_usable(),
+        Operation::Rotation(rotation) | Operation::ProvedRotation { rotation, .. } => rotation.key.check_usable(),
         Operation::Change(approved) => match &approved.change.action {
             ChangeAction::AddValidator(entry) => check_entry_keys(entry),
             _ => Ok(()),

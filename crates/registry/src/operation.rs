@@ -2,8 +2,8 @@
 
 use qledger_quorum::{VerificationError, is_supermajority, verify_declaration};
 use qledger_types::{
-    ApprovedChange, ChangeAction, Domain, Evidence, Height, Membership, Operation, Rotation, SignatureVerifier, Signed,
-    Validator, ValidatorId, encode,
+    ApprovedChange, ChangeAction, Domain, Evidence, Height, Membership, Operation, Rotation, Signature,
+    SignatureVerifier, Signed, Validator, ValidatorId, encode,
 };
 
 use crate::rules::{get_rules_mut, set_member, set_rules};
@@ -11,6 +11,7 @@ use crate::{MembershipError, check_membership};
 
 /// Bounds what one operator can add to the membership by itself.
 pub const MAX_FORMER_KEYS: usize = 64;
+const KEY_PROOF_RULE_VERSION: u16 = 3;
 const INITIAL_SEQUENCE_LIMIT: u64 = 256;
 const HEIGHTS_PER_SEQUENCE: u64 = 16_384;
 
@@ -20,12 +21,17 @@ pub fn compute_sequence_limit(height: Height) -> u64 {
     INITIAL_SEQUENCE_LIMIT.saturating_add(height / HEIGHTS_PER_SEQUENCE)
 }
 
+/// Whether a new validator key must sign its rotation. Clients that know only earlier rules cannot decode that form.
+pub fn requires_key_proof(membership: &Membership) -> bool {
+    membership.get_rule_version() >= KEY_PROOF_RULE_VERSION
+}
+
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum OperationError {
     #[error(transparent)]
     Verification(#[from] VerificationError),
     #[error("the resulting membership is refused: {0}")]
-    Membership(#[from] MembershipError),
+    Membership(MembershipError),
     #[error("the two messages do not conflict: they must differ in content and share signer, height and round")]
     NoConflict,
     #[error("the two messages are not both signed by one key of validator {0}")]
@@ -40,6 +46,10 @@ pub enum OperationError {
     SequenceLimit { actual: u64, limit: u64, height: Height },
     #[error("the rotation of validator {0} is not signed by its operator key")]
     RotationSignature(ValidatorId),
+    #[error("the rotation is not signed by its new key; run `qledger membership prove` where that key is")]
+    MissingKeyProof,
+    #[error("a rotation with its new key's signature needs rule version {KEY_PROOF_RULE_VERSION}")]
+    EarlyKeyProof,
     #[error("validator {0} has used its {MAX_FORMER_KEYS} key rotations")]
     RotationLimit(ValidatorId),
     #[error("approvals must be valid signatures by distinct operators of active validators")]
@@ -52,6 +62,13 @@ pub enum OperationError {
     UnusableKey(#[from] qledger_types::UnusableKey),
     #[error("the old key must be an active operator's, and the new one must be no operator's")]
     OperatorKey,
+}
+
+/// Not `#[from]`, which would also make the error a source, so that a chain of causes would print it twice.
+impl From<MembershipError> for OperationError {
+    fn from(error: MembershipError) -> Self {
+        Self::Membership(error)
+    }
 }
 
 /// Checks that `evidence` proves an offence, whether or not it is recorded already.
@@ -105,8 +122,10 @@ pub fn apply_operation(
             validator.declaration_sequence = declaration.sequence;
         }
         Operation::Rotation(rotation) => {
-            check_sequence_limit(rotation.sequence, height)?;
-            *membership = build_rotated(membership, verifier, rotation)?;
+            *membership = build_rotated(membership, verifier, height, rotation, None)?;
+        }
+        Operation::ProvedRotation { rotation, key_signature } => {
+            *membership = build_rotated(membership, verifier, height, rotation, Some(key_signature))?;
         }
         Operation::Change(approved) => *membership = build_changed(membership, verifier, height, approved)?,
     }
@@ -162,15 +181,19 @@ fn get_offence_flag<'a>(validator: &'a mut Validator, evidence: &Evidence) -> &'
 fn build_rotated(
     membership: &Membership,
     verifier: &dyn SignatureVerifier,
+    height: Height,
     rotation: &Signed<Rotation>,
+    key_signature: Option<&Signature>,
 ) -> Result<Membership, OperationError> {
+    check_sequence_limit(rotation.sequence, height)?;
     let mut next = membership.clone();
     let validator = get_active_mut(&mut next, rotation.validator)?;
     check_sequence(rotation.sequence, validator.rotation_count)?;
     if !rotation.is_signed_by(&validator.operator_key, verifier) {
         return Err(OperationError::RotationSignature(rotation.validator));
     }
-    if rotation.key != validator.key {
+    let is_new_key = rotation.key != validator.key;
+    if is_new_key {
         if validator.former_keys.len() >= MAX_FORMER_KEYS {
             return Err(OperationError::RotationLimit(rotation.validator));
         }
@@ -179,7 +202,14 @@ fn build_rotated(
     validator.entry.address.clone_from(&rotation.address);
     validator.rotation_count = validator.rotation_count.saturating_add(1);
     check_membership(&next)?;
-    Ok(next)
+    match key_signature {
+        None if is_new_key && requires_key_proof(membership) => Err(OperationError::MissingKeyProof),
+        Some(_) if !requires_key_proof(membership) => Err(OperationError::EarlyKeyProof),
+        Some(signature) if !verifier.verify(&rotation.key, Domain::Rotation, &encode(&rotation.content), signature) => {
+            Err(OperationError::MissingKeyProof)
+        }
+        _ => Ok(next),
+    }
 }
 
 /// The stake of the operators that have validly approved.

@@ -23,6 +23,10 @@ pub enum VotingError {
     Abstaining,
     #[error("its executor has not started or is still importing the state")]
     ExecutorStarting,
+    #[error(
+        "its executor has failed, and has not been ready since the node started; `executors` in its status has the cause"
+    )]
+    ExecutorFailing,
     #[error("its executor is restarting")]
     ExecutorRestarting,
     #[error("its clock is wrong, or proposals reach it too late: it would refuse the time of most recent blocks")]
@@ -41,6 +45,7 @@ pub(crate) fn find_voting_error(replica: &Replica) -> Option<VotingError> {
         _ if execution.is_diverged() => VotingError::Diverged,
         Some(status) if status.state == State::Recovering => VotingError::Recovering,
         Some(status) if status.state == State::Abstaining => VotingError::Abstaining,
+        _ if !execution.can_vote() && execution.has_primary_failed() => VotingError::ExecutorFailing,
         _ if !execution.can_vote() => VotingError::ExecutorStarting,
         _ if replica.clock_check.is_clock_wrong(context.now) => VotingError::WrongClock,
         _ if !execution.is_primary_ready() => VotingError::ExecutorRestarting,

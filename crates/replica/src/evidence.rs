@@ -45,7 +45,9 @@ impl OperationKey {
             Operation::Evidence(Evidence::DoubleProposal { first, .. }) => Self::DoubleProposal(first.proposer),
             Operation::Evidence(Evidence::DoubleVote { first, .. }) => Self::DoubleVote(first.validator),
             Operation::Declaration(declaration) => Self::Declaration(declaration.validator),
-            Operation::Rotation(rotation) => Self::Rotation(rotation.validator),
+            Operation::Rotation(rotation) | Operation::ProvedRotation { rotation, .. } => {
+                Self::Rotation(rotation.validator)
+            }
             Operation::Change(approved) => {
                 let is_same = |other: &_| matches!(other, Operation::Change(other) if other.change == approved.change);
                 match (pending.iter().find(|(_, other)| is_same(other)), pending.keys().rfind(|key| key.is_change())) {
@@ -84,9 +86,9 @@ pub(crate) struct EvidencePool {
 
 impl EvidencePool {
     pub fn new(context: &Context, stored: Vec<Operation>) -> Self {
-        let (deferred, stored): (_, Vec<_>) = stored
-            .into_iter()
-            .partition(|operation| matches!(operation, Operation::Rotation(_) | Operation::Change(_)));
+        let (deferred, stored): (_, Vec<_>) = stored.into_iter().partition(|operation| {
+            matches!(operation, Operation::Rotation(_) | Operation::ProvedRotation { .. } | Operation::Change(_))
+        });
         let mut operations = BTreeMap::new();
         stored.into_iter().for_each(|operation| insert_operation(&mut operations, operation));
         Self {

@@ -54,6 +54,10 @@ impl Execution {
         self.executors.can_vote()
     }
 
+    pub fn has_primary_failed(&self) -> bool {
+        self.executors.has_primary_failed()
+    }
+
     pub fn is_primary_ready(&self) -> bool {
         self.executors.get_primary_state() == Some(ExecutorState::Ready)
     }

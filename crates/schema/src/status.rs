@@ -53,6 +53,9 @@ pub struct Status {
     /// The version of the execution rules for the next block.
     #[serde(default)]
     pub rule_version: u16,
+    /// The consensus version for the next block. Absent at nodes of earlier releases.
+    #[serde(default)]
+    pub consensus_version: Option<u16>,
     /// The sum of all balances and holds. Null under rule version 1, for a monitoring token, and while the node has no state.
     pub supply: Option<crate::Amount>,
     /// The node gets no blocks, and reaches too few validators to know whether the network makes any.

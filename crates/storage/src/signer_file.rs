@@ -84,7 +84,7 @@ impl SignerFile {
             }
             (Some((_, record)), _) => record,
             (None, Some(_)) => {
-                tracing::warn!(path = %path.display(), "ignoring a damaged record");
+                directory.report_damage(&format_args!("{} is damaged, so the validator abstains", path.display()));
                 SignerRecord::default()
             }
             (None, None) => SignerRecord::default(),

@@ -1,5 +1,7 @@
 //! Operations: the signed statements that change the membership, and an operator's `rejoin`.
 
+use std::borrow::Cow;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -144,6 +146,21 @@ pub enum Operation {
     Declaration(Signed<Declaration>),
     Rotation(Signed<Rotation>),
     Change(ApprovedChange),
+    /// From rule version 3 on, only this form replaces a key. `key_signature` is the new key's signature of the rotation.
+    ProvedRotation {
+        rotation: Signed<Rotation>,
+        key_signature: Signature,
+    },
+}
+
+impl Operation {
+    /// The form that has the same effect, without a new key's signature.
+    pub fn strip_key_proof(&self) -> Cow<'_, Self> {
+        match self {
+            Self::ProvedRotation { rotation, .. } => Cow::Owned(Self::Rotation(rotation.clone())),
+            operation => Cow::Borrowed(operation),
+        }
+    }
 }
 
 /// An operator's permission for a validator that lost its signing record to vote at `height` and the next

@@ -135,7 +135,9 @@ fn sign_operation(operation: &mut Operation) {
             [first, second].into_iter().for_each(|vote| sign_vote(vote));
         }
         Operation::Declaration(declaration) => *declaration = sign_as_operator(&declaration.content),
-        Operation::Rotation(rotation) => *rotation = sign_as_operator(&rotation.content),
+        Operation::Rotation(rotation) | Operation::ProvedRotation { rotation, .. } => {
+            *rotation = sign_as_operator(&rotation.content)
+        }
         Operation::Change(_) => {}
     }
 }

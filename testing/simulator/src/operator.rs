@@ -159,7 +159,9 @@ impl World {
         let sequence = member.rotation_count + 1;
         let key = derive_rotated_key(validator, sequence);
         let rotation = Rotation { validator, sequence, key: key.get_public_key(), address: member.address.clone() };
-        let operation = Operation::Rotation(rotation.sign(&self.chain_id, &derive_operator_key(validator)));
+        let key_signature = rotation.clone().sign(&self.chain_id, &key).signature;
+        let rotation = rotation.sign(&self.chain_id, &derive_operator_key(validator));
+        let operation = Operation::ProvedRotation { rotation, key_signature };
         self.operator.rotations.insert(validator, (operation, sequence));
     }
 
@@ -212,9 +214,12 @@ impl World {
                 self.step_node(validator.into(), Event::Swap(declaration))?;
             }
         }
-        let rotations = self.operator.rotations.values().map(|(operation, _)| operation);
-        let change = self.operator.change.iter().map(|(operation, _)| operation);
-        for operation in rotations.chain(change).cloned().collect::<Vec<_>>() {
+        let requires_proof = qledger_registry::requires_key_proof(self.checker.get_membership());
+        let rotations = self.operator.rotations.values().map(|(operation, _)| {
+            if requires_proof { operation.clone() } else { operation.strip_key_proof().into_owned() }
+        });
+        let change = self.operator.change.iter().map(|(operation, _)| operation.clone());
+        for operation in rotations.chain(change).collect::<Vec<_>>() {
             let index = self.rng.usize(..self.nodes.len());
             let node = &mut self.nodes[index];
             if node.is_responsive() && node.get_process().replica.check_operation(&operation).is_ok() {

@@ -16,9 +16,10 @@ use crate::error::{ApiError, ApiResult};
 const FOLLOWING_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const ARCHIVE_MESSAGE: &str = "archiving keeps failing, so the disk may fill. The node's log has the cause";
 const NO_PEER_MESSAGE: &str = "the node reaches no validator. Check its connections. A key that is not in the registry \
-                               is admitted only by validators that list it in network.observers_file";
+                               is admitted only by validators that list it in network.observers_file. A removed or \
+                               rotated key is no longer in it";
 const UNSERVED_MESSAGE: &str = "the node has connections, but no validator sends it messages. Its key may have been \
-                                removed from the registry or from their network.observers_file";
+                                rotated, or removed from the registry or from their network.observers_file";
 const REVOKED_SWAP_MESSAGE: &str = "the validator runs its former implementation again, because its operator key was \
                                     replaced before a block recorded its swap. Run `qledger swap` with the new key";
 
@@ -26,7 +27,11 @@ impl From<VotingError> for ApiError {
     fn from(error: VotingError) -> Self {
         let needs_repair = matches!(
             error,
-            VotingError::SignerUnavailable | VotingError::KeyFailure | VotingError::Diverged | VotingError::WrongClock
+            VotingError::SignerUnavailable
+                | VotingError::KeyFailure
+                | VotingError::Diverged
+                | VotingError::ExecutorFailing
+                | VotingError::WrongClock
         );
         let code = if needs_repair { ErrorCode::Unhealthy } else { ErrorCode::Syncing };
         Self::new(code, format!("the validator does not vote: {error}"))

@@ -109,9 +109,13 @@ fn describe_failed_check(status: &ReplicaStatus, details: &LedgerDetails) -> Opt
 
 fn describe_difference(status: &ReplicaStatus, (difference, stake): (FirstDifference, u64)) -> Option<String> {
     let get_name = |id| status.membership.implementations.get(usize::from(id));
+    // `stake` counts every report of this transaction and account, whichever cross-check found it.
     let source = match get_own_difference(status) {
         Some(_) => "This node".into(),
-        None => format!("Validators with {} of the stake", format_share(stake, status.membership.sum_stake())),
+        None => format!(
+            "Validators with {} of the stake report one difference. One of them",
+            format_share(stake, status.membership.sum_stake())
+        ),
     };
     Some(format!(
         "{source} compared {} with {}. First differing transaction: {}. First differing account: {}.",

@@ -167,13 +167,6 @@ pub(super) fn list_next_steps(status: &ReplicaStatus, votes: &VoteReport) -> Vec
     let online: BTreeSet<_> = status.connected_validators.iter().copied().chain(status.validator).collect();
     let working: BTreeSet<_> = online.iter().copied().filter(|id| !status.silent_validators.contains(id)).collect();
     let is_dispute = votes.results.iter().any(|report| is_contested(votes, report));
-    let build_voting_step = |voters| {
-        build_step(format!(
-            "Enough validators are connected, but too few vote; each one's status has the cause. Votes from these \
-             operators are enough: {}.",
-            list_needed_operators(model, &voters)
-        ))
-    };
     if !model.is_quorum_possible() {
         steps.push(build_step(format!(
             "The current swaps leave no possible quorum, because {} implementations must each hold 2% of the stake. \
@@ -187,7 +180,11 @@ pub(super) fn list_next_steps(status: &ReplicaStatus, votes: &VoteReport) -> Vec
             list_needed_operators(model, &online)
         )));
     } else if !is_dispute && !model.can_form_quorum(&working) {
-        steps.push(build_voting_step(working.clone()));
+        steps.push(build_step(format!(
+            "Enough validators are connected, but too few vote; each one's status has the cause. Votes from these \
+             operators are enough: {}.",
+            list_needed_operators(model, &working)
+        )));
     }
     steps.extend(build_counter_swap_step(model, &working).filter(|_| !is_dispute));
     steps.extend(build_standing_step(model, &working));
@@ -198,11 +195,16 @@ pub(super) fn list_next_steps(status: &ReplicaStatus, votes: &VoteReport) -> Vec
         } else if report.evaluation.lacks_only_independence() {
             steps.push(build_step(format!(
                 "More voters must cross-check with a second implementation. Check `executors` in their status, and \
-                 replace a faulty cross-check with `qledger swap --program`. {}.",
+                 replace a faulty cross-check in `[executors.NAME]` and restart that node. {}.",
                 report.shortfalls.join("; ")
             )));
         } else if steps.is_empty() && !model.can_form_quorum(&voters) {
-            steps.push(build_voting_step(voters));
+            steps.push(build_step(format!(
+                "Enough validators report no fault, but too few have voted in this round. One that has just restarted \
+                 votes in the next round. Otherwise its log has the cause of each failed round, such as a late executor \
+                 or missing batches. Votes from these operators are enough: {}.",
+                list_needed_operators(model, &voters)
+            )));
         }
     }
     if is_dispute || status.violation.is_some() {

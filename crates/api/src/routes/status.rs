@@ -112,6 +112,7 @@ pub async fn get_status(
         finality_latency_ms: assessment
             .and_then(|assessment| Some(assessment.finality_latency_ms?.max(0).unsigned_abs())),
         rule_version,
+        consensus_version: Some(if tip.registry.has_consensus_version_2() { 2 } else { 1 }),
         supply: supply.filter(|_| caller.may_read_ledger).map(Amount),
         is_isolated: assessment.is_some_and(|assessment| assessment.is_isolated),
         is_voting: assessment.is_some_and(|assessment| assessment.is_voting),

@@ -8,9 +8,11 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use qledger_execution::ChainSource;
 use qledger_replica::{ReplicaStatus, VoteSummary};
+use qledger_state::Checkpoint;
 use qledger_types::{Batch, BlockSettings, FinalizedBlock, Hash, Height, WriteSet};
 use zerocopy::IntoBytes;
 
+use super::saved_dispute::SavedDispute;
 use super::{ADMIN_VERSION, DisputeExport};
 use crate::chain_source::LedgerSource;
 use crate::node::Node;
@@ -18,7 +20,7 @@ use crate::node::Node;
 /// Eight full blocks stay below the limit on an `apply` request.
 const BLOCKS_PER_WRITE_SET: usize = 8;
 
-struct DisputedBlock {
+pub(super) struct DisputedBlock {
     height: Height,
     time_ms: u64,
     settings: Option<BlockSettings>,
@@ -47,7 +49,14 @@ fn load_disputed_block(source: &LedgerSource, status: &ReplicaStatus) -> Result<
             votes: status.current_votes.clone(),
         });
     }
-    let votes = status.disputes.iter().max_by_key(|votes| votes.height).context("the node knows of no dispute")?;
+    load_finalized_block(source, find_latest_dispute(status).context("the node knows of no dispute")?)
+}
+
+pub(super) fn find_latest_dispute(status: &ReplicaStatus) -> Option<&VoteSummary> {
+    status.disputes.iter().max_by_key(|votes| votes.height)
+}
+
+pub(super) fn load_finalized_block(source: &LedgerSource, votes: &VoteSummary) -> Result<DisputedBlock> {
     let (height, finalized) = (votes.height, require_block(source, votes.height)?);
     let epoch = finalized.block.header.membership_epoch;
     let membership =
@@ -62,19 +71,52 @@ fn load_disputed_block(source: &LedgerSource, status: &ReplicaStatus) -> Result<
     })
 }
 
+/// Holding the checkpoint keeps its files on disk.
+pub(super) fn find_checkpoint(source: &LedgerSource, height: Height) -> Result<Arc<Checkpoint>> {
+    let mut checkpoints = source.0.list_checkpoints().into_iter().map(|served| served.checkpoint);
+    let checkpoint = checkpoints.find(|checkpoint| checkpoint.get_height() < height);
+    checkpoint.with_context(|| format!("no checkpoint below the disputed height {height} remains"))
+}
+
 pub fn export_dispute(node: &Node, output_directory: &Path) -> Result<DisputeExport> {
     let name = output_directory.display();
     ensure!(output_directory.is_absolute(), "output_directory {name} is not absolute");
     let source = LedgerSource(node.get_ledger().context("the node has no state yet")?);
-    let DisputedBlock { height, time_ms, settings, block_hash, batches, votes } =
-        load_disputed_block(&source, &*node.require_status()?)?;
-    // Holding the checkpoint keeps its files on disk.
-    let mut checkpoints = source.0.list_checkpoints().into_iter().map(|served| served.checkpoint);
-    let checkpoint = checkpoints.find(|checkpoint| checkpoint.get_height() < height);
-    let checkpoint = checkpoint.with_context(|| format!("no checkpoint below the disputed height {height} remains"))?;
-    fs::create_dir_all(output_directory).with_context(|| format!("cannot create output_directory {name}"))?;
-    ensure!(fs::read_dir(output_directory)?.next().is_none(), "output_directory {name} is not empty");
+    let status = node.require_status()?;
+    let create_output_directory = || {
+        fs::create_dir_all(output_directory).with_context(|| format!("cannot create output_directory {name}"))?;
+        ensure!(fs::read_dir(output_directory)?.next().is_none(), "output_directory {name} is not empty");
+        Ok(())
+    };
+    let stored =
+        load_disputed_block(&source, &status).and_then(|block| Ok((find_checkpoint(&source, block.height)?, block)));
+    let (checkpoint, export) = match stored {
+        Ok((checkpoint, block)) => {
+            create_output_directory()?;
+            let export = write_block(node, &source, block, &checkpoint, output_directory)?;
+            (checkpoint, export)
+        }
+        Err(error) => {
+            let latest = find_latest_dispute(&status).filter(|_| status.disputed_block.is_none());
+            let saved = latest.and_then(|votes| SavedDispute::load(node, votes.height)).ok_or(error)?;
+            create_output_directory()?;
+            saved.copy_block(node, output_directory)?
+        }
+    };
+    checkpoint.write_file(&output_directory.join(&export.checkpoint_path))?;
+    fs::write(output_directory.join("dispute.json"), serde_json::to_vec_pretty(&export)?)?;
+    Ok(export)
+}
 
+/// Writes the block's transactions, and the write sets that lead from `checkpoint` to its parent.
+pub(super) fn write_block(
+    node: &Node,
+    source: &LedgerSource,
+    block: DisputedBlock,
+    checkpoint: &Checkpoint,
+    output_directory: &Path,
+) -> Result<DisputeExport> {
+    let DisputedBlock { height, time_ms, settings, block_hash, batches, votes } = block;
     let mut export = DisputeExport {
         version: ADMIN_VERSION,
         chain_id: node.chain_id,
@@ -89,10 +131,9 @@ pub fn export_dispute(node: &Node, output_directory: &Path) -> Result<DisputeExp
         transactions_path: "transactions.bin".into(),
         votes,
     };
-    checkpoint.write_file(&output_directory.join(&export.checkpoint_path))?;
     let heights: Vec<_> = (checkpoint.get_height() + 1..height).collect();
     for chunk in heights.chunks(BLOCKS_PER_WRITE_SET) {
-        let blocks = chunk.iter().map(|height| require_block(&source, *height)).collect::<Result<Vec<_>>>()?;
+        let blocks = chunk.iter().map(|height| require_block(source, *height)).collect::<Result<Vec<_>>>()?;
         let last = &blocks[blocks.len() - 1].certificate;
         let write_set = WriteSet::merge_outputs(last.height, blocks.iter().map(|finalized| &*finalized.outputs));
         let path = PathBuf::from(format!("write-set-{}.bin", last.height));
@@ -104,6 +145,5 @@ pub fn export_dispute(node: &Node, output_directory: &Path) -> Result<DisputeExp
     let mut transactions = BufWriter::new(File::create(output_directory.join(&export.transactions_path))?);
     batches.iter().try_for_each(|batch| transactions.write_all(batch.get_transactions().as_bytes()))?;
     transactions.flush()?;
-    fs::write(output_directory.join("dispute.json"), serde_json::to_vec_pretty(&export)?)?;
     Ok(export)
 }

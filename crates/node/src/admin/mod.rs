@@ -3,6 +3,7 @@
 
 mod client;
 mod export;
+pub(crate) mod saved_dispute;
 mod server;
 
 use std::collections::BTreeMap;

@@ -106,6 +106,10 @@ impl Executors {
         self.get_primary_state() == Some(ExecutorState::Contradicted)
     }
 
+    pub fn has_primary_failed(&self) -> bool {
+        self.get_primary().and_then(|id| self.processes.get(&id)).is_some_and(|process| process.failure_count > 0)
+    }
+
     pub fn can_vote(&self) -> bool {
         self.has_reproduced_root && !self.is_diverged()
     }

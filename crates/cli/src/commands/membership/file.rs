@@ -34,7 +34,10 @@ pub fn write_operation(path: &Path, chain_id: Hash, change_count: u64, operation
             let is_kept = |key| new.approvals.iter().any(|approval| approval.operator_key == key);
             old.change == new.change && old.approvals.iter().all(|approval| is_kept(approval.operator_key))
         }
-        (Operation::Rotation(old), Operation::Rotation(new)) => old.validator == new.validator,
+        (
+            Operation::Rotation(old) | Operation::ProvedRotation { rotation: old, .. },
+            Operation::Rotation(new) | Operation::ProvedRotation { rotation: new, .. },
+        ) => old.validator == new.validator,
         _ => false,
     };
     OutputFile::prepare_json(path, is_replaceable)?.write_json(&content)

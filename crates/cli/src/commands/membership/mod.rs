@@ -2,6 +2,7 @@
 
 mod checks;
 mod file;
+mod rotation;
 pub mod rules;
 mod submit;
 pub mod upgrade;
@@ -12,11 +13,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use futures_util::future::select_ok;
+use qledger_client::RawClient;
 use qledger_node::key_file::open_key;
-use qledger_registry::{apply_operation, preview_change};
+use qledger_registry::preview_change;
+use qledger_schema::NodeState;
 use qledger_types::{
-    AccountId, Approval, ApprovedChange, ChainVerifier, Change, ChangeAction, Genesis, Hash, Membership, Operation,
-    PublicKey, Rotation, Signable, ValidatorId,
+    AccountId, Approval, ApprovedChange, Change, ChangeAction, Genesis, Hash, Membership, Operation, PublicKey,
+    Signable, ValidatorId,
 };
 
 use self::file::{describe_action, read_operation, write_operation};
@@ -29,6 +33,7 @@ use crate::connection::{NetworkArguments, run_async};
 use crate::output::{format_share, print_json, print_line, print_progress};
 
 const TIMEOUT: Duration = Duration::from_secs(30);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -54,7 +59,9 @@ pub enum Command {
         network: NetworkArguments,
     },
     /// Sign a new key or address for your own validator. It needs no approvals
-    Rotate(RotateArguments),
+    Rotate(rotation::RotateArguments),
+    /// Add the new key's signature to a rotation that was written with only its public key
+    Prove(rotation::ProveArguments),
     /// Send a rotation, or a change approved by over 2/3 of the stake, and wait until it is in effect
     Submit(submit::Arguments),
 }
@@ -146,31 +153,19 @@ pub enum Proposal {
     },
 }
 
-#[derive(clap::Args)]
-#[command(group = clap::ArgGroup::new("replacement").required(true).multiple(true).args(["validator_key", "address"]))]
-pub struct RotateArguments {
-    validator: ValidatorId,
-    /// The new public key in hexadecimal, or its key file
-    #[arg(long, value_name = "KEY", value_parser = parse_public_key)]
-    validator_key: Option<PublicKey>,
-    /// The new mesh address
-    #[arg(long, value_name = "HOST:PORT")]
-    address: Option<String>,
-    #[arg(long, value_name = "FILE")]
-    operator_key: PathBuf,
-    #[command(flatten)]
-    destination: Destination,
-}
-
 pub fn run_command(command: Command) -> Result<ExitCode> {
     match command {
         Command::List { json: true, network } => print_json(&fetch_membership(&network)?.1)?,
-        Command::List { json: false, network } => print_membership(&fetch_membership(&network)?.1),
+        Command::List { json: false, network } => {
+            print_membership(&fetch_membership(&network)?.1);
+            print_consensus_version(&network)?;
+        }
         Command::Propose(proposal) => return propose_change(&proposal),
         Command::Approve { file, operator_key, offline, network } => {
             approve_change(&file, &operator_key, offline, &network)?
         }
-        Command::Rotate(arguments) => sign_rotation(arguments)?,
+        Command::Rotate(arguments) => rotation::sign_rotation(arguments)?,
+        Command::Prove(arguments) => rotation::prove_rotation(&arguments)?,
         Command::Submit(arguments) => return submit::submit_operation(&arguments),
     }
     Ok(ExitCode::SUCCESS)
@@ -179,6 +174,25 @@ pub fn run_command(command: Command) -> Result<ExitCode> {
 fn fetch_membership(network: &NetworkArguments) -> Result<(Genesis, Arc<Membership>)> {
     let client = network.build_client(TIMEOUT)?;
     run_async(async { Ok((client.get_genesis().clone(), client.get_recent_membership().await?)) })
+}
+
+/// It is no part of the membership, so the first node that answers states it, without a proof.
+fn print_consensus_version(network: &NetworkArguments) -> Result<()> {
+    let options = network.build_connection_options()?;
+    let nodes = network.list_urls()?.iter().map(|url| RawClient::new(url, &options)).collect::<Result<Vec<_>, _>>()?;
+    let requests = nodes.iter().map(|node| {
+        Box::pin(async move {
+            let status = node.get_status().await?;
+            let version = status.consensus_version.filter(|_| status.state != NodeState::Syncing);
+            anyhow::Ok((node.get_url(), version.context("the node states no current consensus version")?))
+        })
+    });
+    let answer = run_async(async { Ok(tokio::time::timeout(STATUS_TIMEOUT, select_ok(requests)).await??.0) });
+    match answer {
+        Ok((url, version)) => print_line!("Consensus version {version}, as {url} reports."),
+        Err(_) => print_line!("No node reports its consensus version."),
+    }
+    Ok(())
 }
 
 fn print_membership(membership: &Membership) {
@@ -311,23 +325,5 @@ fn check_approver(genesis: &Genesis, change: &Change, key: PublicKey, key_path: 
     print_progress!(
         "warning: key {key} belongs to no operator in genesis; it counts only if its operator joined later"
     );
-    Ok(())
-}
-
-fn sign_rotation(arguments: RotateArguments) -> Result<()> {
-    let RotateArguments { validator, validator_key, address, operator_key, destination } = arguments;
-    address.iter().try_for_each(|address| qledger_node::config::check_address("--address", address, 1))?;
-    let output = destination.output.context("--output is required")?;
-    let (genesis, membership) = fetch_membership(&destination.network)?;
-    let current = membership.get_active(validator).with_context(|| format!("validator {validator} is not active"))?;
-    let (key, address) = (validator_key.unwrap_or(current.key), address.unwrap_or_else(|| current.address.clone()));
-    ensure!(key != current.operator_key, "--validator-key is the operator key, which the node must not hold");
-    let description = format!("validator {validator} gets key {key} and address {address}");
-    let (chain_id, rotation) =
-        (genesis.compute_chain_id(), Rotation { validator, sequence: current.rotation_count + 1, key, address });
-    let operation = Operation::Rotation(rotation.try_sign(&chain_id, &open_key(&operator_key)?)?);
-    apply_operation(&mut Membership::clone(&membership), &ChainVerifier(chain_id), 0, &operation)?;
-    write_operation(&output, chain_id, membership.change_count, operation)?;
-    print_line!("Wrote {}. Once it is submitted, {description}.", output.display());
     Ok(())
 }

@@ -101,7 +101,7 @@ fn merge_files(paths: &[PathBuf], chain_id: Hash) -> Result<Operation> {
             approved.approvals.sort_by_key(|approval| approval.operator_key);
             approved.approvals.dedup();
         }
-        Operation::Rotation(_) => {}
+        Operation::Rotation(_) | Operation::ProvedRotation { .. } => {}
         _ => bail!("{} holds neither a change nor a rotation", paths[0].display()),
     }
     Ok(merged)
@@ -120,7 +120,7 @@ fn remove_foreign_approvals(membership: &Membership, operation: &mut Operation) 
 fn is_sequence_used(membership: &Membership, operation: &Operation) -> bool {
     match operation {
         Operation::Change(approved) => membership.change_count >= approved.change.sequence,
-        Operation::Rotation(rotation) => {
+        Operation::Rotation(rotation) | Operation::ProvedRotation { rotation, .. } => {
             membership.get_active(rotation.validator).is_some_and(|member| member.rotation_count >= rotation.sequence)
         }
         Operation::Evidence(_) | Operation::Declaration(_) => false,
@@ -150,8 +150,9 @@ fn is_in_effect(status: &AdminStatus, operation: &Operation) -> bool {
                 membership.list_active().any(|(_, validator)| validator.operator_key == *new_key)
             }
         },
-        Operation::Rotation(rotation) => (membership.get_active(rotation.validator))
-            .is_some_and(|member| member.key == rotation.key && member.address == rotation.address),
+        Operation::Rotation(rotation) | Operation::ProvedRotation { rotation, .. } => (membership
+            .get_active(rotation.validator))
+        .is_some_and(|member| member.key == rotation.key && member.address == rotation.address),
         Operation::Evidence(_) | Operation::Declaration(_) => false,
     }
 }

@@ -1,0 +1,25 @@
+# Bug 873: Small bugs of the operators' tools and the status page
+
+**Open in part.** Model testers saw each once on 04284e4, or found it by reading.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| The runbook and the halt report replaced a cross-check with `swap --program`, which cannot | Wrong text | They name `[executors.NAME]` |
+| Signing a standing swap again gave a configuration that does not load | The runbook appended a second table | It deletes the first |
+| An executor that exits at once was "still importing" for ever | One message for both cases | The `problem` names the failure |
+| "Each one's status has the cause" named validators without a `problem` | One message for a reported fault and a missing vote | The second has its own |
+| A refused change named no validator during a standing swap | The message lacked that case | It names the standing swap |
+| `membership propose` printed a reason twice | The error had it as text and as source | Only as text |
+| A removed or rotated key was told only to get listed as an observer | The message lacked that case | It names both |
+| No command showed the consensus version | The API lacked it | `/v1/status` and `membership list` have it |
+| A hidden tab kept the title "live" | It does not poll | Its title has no state |
+| "62.0% of the stake compared flat with sharded" | The stake was that of all cross-checks | The text separates the two |
+| An observer's page said that there had been no dispute, and a wiped node's that the network was at height 0 | Unknown was shown as none | It says that they are unknown |
+| The rate stayed after a change to a monitoring token | The page kept its blocks | It drops them |
+| Two joined sentences, and a parser's error for a large account id | | Both have their own text |
+
+**Open.** The README lists four. A lookup of a disputed id says that it "may be mistyped, or pending at another node", which is true.
+
+**Test.** `test_bug_873_small_operator_and_page_bugs.py`, whose test of `bench` is an expected failure, `test_page_states_nothing_that_it_cannot_know`, and `test_operator_scenario.py`. The other changes of texts, and that of the rate, have no test.
+
+**Cost.** `membership list` sends one more request to each listed node.

@@ -1,0 +1,34 @@
+"""The operators' commands and statuses name the cause of a refusal or a failure, and name it once."""
+
+from cluster import Cluster
+from cluster_operations import wrap_tree_executor
+from polling import SETUP_TIMEOUT_S, wait_for_value
+from regression import check_regression, mark_known_bug
+
+
+def test_bug_873_membership_commands_show_the_consensus_version_and_one_reason():
+    with Cluster() as cluster:
+        cluster.start_network()
+        assert "Consensus version 2" in cluster.run_command("membership list")
+        result = cluster.try_command("membership propose parameters --min-implementations=5 --output=change.json")
+        reason = result.stderr.strip().partition("the resulting membership is refused: ")[2]
+        assert reason
+        assert reason.count(reason[:20]) == 1
+
+
+def test_bug_873_status_names_an_executor_that_never_starts():
+    with Cluster() as cluster:
+        wrap_tree_executor(cluster, "raise SystemExit(1)")
+        cluster.start_nodes(*cluster.indexes)
+        wait_for_value(lambda: "its executor has failed" in str(cluster.get_status(3, "problem")))
+
+
+@mark_known_bug(873)
+def test_bug_873_bench_follows_a_lowered_lifetime():
+    with Cluster() as cluster:
+        cluster.start_network()
+        cluster.start_load("--rate=200 --seconds=10 --unique --threads=1 --drain-timeout=5")
+        wait_for_value(lambda: cluster.get_metric(0, "finalized_transactions_total") > 0)
+        cluster.record_change("membership propose rules --max-lifetime-ms=10000")
+        with check_regression():
+            assert cluster.processes["bench"].wait(SETUP_TIMEOUT_S) == 0
