@@ -105,12 +105,15 @@ impl RemoteSigner {
         for address in self.config.address.to_socket_addrs()? {
             socket = socket.or_else(|_| TcpStream::connect_timeout(&address, KEY_TIMEOUT));
         }
-        let (mut stream, key) = self.tls.open_blocking_connection(socket?, timeout)?;
+        // Nothing can interrupt a handshake, and a shutdown waits for it.
+        let (mut stream, key) = self.tls.open_blocking_connection(socket?, KEY_TIMEOUT)?;
         let expected_key = self.config.validator_key;
         ensure!(key == expected_key, "the signer has key {key}, expected signer.validator_key {expected_key}");
         let hello = Hello { version: WIRE_VERSION, chain_id: self.chain_id, incarnation: self.incarnation, purpose };
         write_frame(&mut stream, &hello)?;
         read_frame::<Result<(), String>>(&mut stream)?.map_err(|reason| anyhow!("the signer refused: {reason}"))?;
+        stream.sock.set_read_timeout(Some(timeout))?;
+        stream.sock.set_write_timeout(Some(timeout))?;
         Ok(stream)
     }
 

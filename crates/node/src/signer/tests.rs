@@ -77,3 +77,14 @@ fn idle_connections_do_not_lock_the_node_out() {
     let _sockets: Vec<_> = (0..100).map(|_| TcpStream::connect(&config.address).unwrap()).collect();
     RemoteSigner::start(&config, chain_id).unwrap().send_request(&Request::Start).unwrap();
 }
+
+/// The node allows 10 s for its shutdown, which waits for the current request.
+#[test]
+fn test_bug_874_handshake_with_a_paused_signer_ends_within_the_shutdown_timeout() {
+    let (config, chain_id, _directory) = start_server();
+    let paused_listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let config = RemoteSignerConfig { address: paused_listener.local_addr().unwrap().to_string(), ..config };
+    let (signer, start_time) = (RemoteSigner::start(&config, chain_id).unwrap(), std::time::Instant::now());
+    signer.send_request(&Request::Start).unwrap_err();
+    assert!(start_time.elapsed() < Duration::from_secs(9), "{:?}", start_time.elapsed());
+}
