@@ -67,7 +67,7 @@ fn executor_that_ignores_its_input_terminates_with_its_node() {
     devnet.restart_node(TARGET_VALIDATOR).unwrap();
     let find_executor_pid = || {
         let log = fs::read_to_string(devnet.get_layout().get_log_path(TARGET_VALIDATOR)).unwrap();
-        log.lines().find_map(|line| line.strip_prefix("executor_pid=")).map(String::from)
+        log.lines().find_map(|line| line.split_once(": executor_pid=")).map(|(_, pid)| pid.to_owned())
     };
     wait_until(|| find_executor_pid().is_some());
 
