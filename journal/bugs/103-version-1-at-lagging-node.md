@@ -8,7 +8,7 @@ A model tester found it on 04284e4. After a pause, a node admitted a retry of wh
 waits for a unique body's `unused_through` before its lookup.
 
 A read barrier would also cover a settlement above `unused_through` that the node has not seen. It was rejected because it stops admission during
-a partition. That case needs a body that is in flight ([bug 105](105-version-1-body-in-backlog.md)).
+a partition. One barrier after each start was added for bug 856. The remaining case needs a body that is in flight ([bug 105](105-version-1-body-in-backlog.md)).
 
 **Test.** `test_bug_103_*` in `crates/api/tests/api/units.rs`. With the fix reverted, the lagging node answered `pending`.
 

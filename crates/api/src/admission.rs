@@ -55,6 +55,7 @@ pub async fn admit_transactions(
     transactions: impl AsRef<[Transaction]> + Send + 'static,
     allow_incomplete_history: bool,
 ) -> ApiResult<Lookup> {
+    context.require_version_1_results(ledger).await?;
     let lifetimes = Lifetimes::read_limits(context, ledger, ledger.get_height());
     let required_height =
         transactions.as_ref().iter().map(|transaction| lifetimes.compute_required_height(&transaction.body)).max();

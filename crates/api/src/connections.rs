@@ -6,6 +6,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
+use crate::budget::Budget;
 use crate::signature_check::SignatureCheck;
 
 /// Up to the limit divided by this, unauthenticated connections are not evicted first, so that new ones have the time
@@ -53,9 +54,15 @@ impl Connections {
         }
         table.open_count += 1;
         drop(table);
-        let (eviction, signature_check, idle_key, request_count) = Default::default();
-        let connection =
-            Connection { eviction, signature_check, idle_key, request_count, table: Arc::clone(&self.table) };
+        let (eviction, signature_check, peak_requests, idle_key, request_count) = Default::default();
+        let connection = Connection {
+            eviction,
+            signature_check,
+            peak_requests,
+            idle_key,
+            request_count,
+            table: Arc::clone(&self.table),
+        };
         connection.mark_idle(None);
         Some(Arc::new(connection))
     }
@@ -65,6 +72,8 @@ impl Connections {
 pub struct Connection {
     pub eviction: CancellationToken,
     pub signature_check: Arc<SignatureCheck>,
+    /// That of the member of the latest authenticated request.
+    pub peak_requests: Mutex<Option<Budget>>,
     table: Arc<Mutex<Table>>,
     idle_key: Mutex<Option<(Owner, u64)>>,
     /// Authenticated requests in progress. Locked during each change between idle and busy.

@@ -1,7 +1,7 @@
 //! What all requests share, and the gate in front of every answer about the ledger.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
@@ -19,7 +19,7 @@ use crate::connections::Connections;
 use crate::error::{ApiError, ApiResult};
 use crate::fair_share::FairShare;
 use crate::intake_log::IntakeLog;
-use crate::member::{Member, Resources};
+use crate::member::{GUARANTEED_PEAK_REQUESTS, Member, Resources};
 use crate::metrics::Metrics;
 use crate::opening_budgets::OpeningBudgets;
 use crate::tokens::{Tokens, TokensFile};
@@ -40,6 +40,8 @@ pub struct Context {
     pub connections: Connections,
     /// The share of `resources.excess_chunks` of all clients without a valid token.
     pub excess_chunks: Budget,
+    /// The `peak_requests` of all clients without a valid token.
+    pub peak_requests: Budget,
     pub resources: Resources,
     pub fair_share: Mutex<FairShare>,
     pub admitting_transactions: Budget,
@@ -64,6 +66,8 @@ pub struct Context {
     pub following_check_time: Mutex<Option<Instant>>,
     /// The finalized height when the replica was first seen caught up, or `Height::MAX` before that.
     caught_up_height: AtomicU64,
+    /// Whether the ledger has reached the height of a read barrier since the start.
+    has_passed_barrier: AtomicBool,
 }
 
 impl Context {
@@ -81,6 +85,7 @@ impl Context {
             shutdown: CancellationToken::new(),
             connections: Connections::new(limits.max_connections),
             excess_chunks: resources.create_chunk_share(),
+            peak_requests: Budget::new("peak requests", GUARANTEED_PEAK_REQUESTS),
             resources,
             fair_share: Mutex::default(),
             admitting_transactions: Budget::new("max_admitting_transactions", admitting_limit),
@@ -103,6 +108,7 @@ impl Context {
             disputed_transaction: Default::default(),
             following_check_time: Mutex::default(),
             caught_up_height: Height::MAX.into(),
+            has_passed_barrier: false.into(),
             config,
         }
     }
@@ -139,6 +145,17 @@ impl Context {
             })?;
         }
         Ok(ledger)
+    }
+
+    /// Under rule version 2, fails until `ledger` has every body of version 1 that settled before this node started.
+    /// No payment window has those, so only the entry node can match one to its retry.
+    pub async fn require_version_1_results(&self, ledger: &Ledger) -> ApiResult<()> {
+        let rule_version = ledger.get_head().tip.registry.membership.get_rule_version();
+        if rule_version == 2 && !self.has_passed_barrier.load(Ordering::Relaxed) {
+            self.get_ledger_for_read(None).await?;
+            self.has_passed_barrier.store(true, Ordering::Relaxed);
+        }
+        Ok(())
     }
 
     async fn confirm_read_height(&self) -> ApiResult<Height> {

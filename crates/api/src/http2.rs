@@ -9,6 +9,7 @@ use std::task::{Poll, ready};
 use std::time::Duration;
 
 use axum::body::Body;
+use axum::http::HeaderValue;
 use axum::response::Response;
 use bytes::Bytes;
 use futures_util::FutureExt;
@@ -22,6 +23,7 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::budget::{Budget, Reservation, attach_guard};
+use crate::connections::Connection;
 use crate::context::Context;
 use crate::server::{MAX_BUFFER_BYTES, SHUTDOWN_TIMEOUT};
 
@@ -32,6 +34,9 @@ const RECEIVE_WINDOW_BYTES: u32 = 4 << 20;
 const MAX_CHUNK_BYTES: usize = 64 << 10;
 /// A connection's further unsent chunks count against their response's [`ChunkBudget`].
 const FREE_CHUNK_COUNT: usize = 16;
+/// A connection keeps the memory of its highest number of open requests, about 3 KiB each, until it is closed. Beyond
+/// this number they count against its client's `peak_requests`.
+const FREE_PEAK_REQUESTS: usize = 16;
 /// HPACK counts 32 bytes per field, so this also limits their number, and a decoded list to about 50 KiB.
 const MAX_HEADER_LIST_BYTES: u32 = 16 << 10;
 
@@ -54,6 +59,11 @@ impl<F: Future<Output = ()> + Send + 'static> hyper::rt::Executor<F> for Request
 
 struct Progress {
     request_count: usize,
+    /// The open requests at the start of the connection's current poll, and those that this poll has added. One poll
+    /// decodes all requests that have arrived, before it starts the first.
+    burst_count: usize,
+    /// One for each request of the highest `burst_count`, beyond [`FREE_PEAK_REQUESTS`].
+    peak_reservations: Vec<Reservation>,
     last_request_end: Instant,
     next_sequence: u64,
     /// When each unsent chunk became ready, oldest first.
@@ -66,9 +76,25 @@ struct Monitor {
 }
 
 impl Monitor {
-    fn track_request(self: &Arc<Self>) -> OpenRequest {
-        self.progress.lock().request_count += 1;
-        OpenRequest(Arc::clone(self))
+    fn track_request(self: &Arc<Self>) -> Arc<OpenRequest> {
+        let mut progress = self.progress.lock();
+        progress.request_count += 1;
+        progress.burst_count += 1;
+        Arc::new(OpenRequest(Arc::clone(self)))
+    }
+
+    fn begin_poll(&self) {
+        let mut progress = self.progress.lock();
+        progress.burst_count = progress.request_count;
+    }
+
+    fn reserve_peak(&self, get_budget: impl Fn() -> Budget) {
+        let mut progress = self.progress.lock();
+        let peak_count = progress.burst_count.min(MAX_CONCURRENT_STREAMS as usize);
+        if peak_count > FREE_PEAK_REQUESTS + progress.peak_reservations.len() {
+            let reservation = get_budget().reserve_units(1).inspect_err(|_| self.overflow.cancel());
+            progress.peak_reservations.extend(reservation);
+        }
     }
 
     fn track_chunk(self: &Arc<Self>, budget: &ChunkBudget) -> Arc<UnsentChunk> {
@@ -88,7 +114,7 @@ impl Monitor {
     async fn wait_for_timeout(&self, io_timeout: Duration) -> Result<(), &'static str> {
         loop {
             let sleep = self.overflow.run_until_cancelled(tokio::time::sleep(io_timeout / 8));
-            sleep.await.ok_or("the client has too many unread responses")?;
+            sleep.await.ok_or("the client has too many concurrent requests or unread responses")?;
             let progress = self.progress.lock();
             match progress.unsent_chunks.first_key_value() {
                 Some((_, time)) if time.elapsed() >= io_timeout => return Err("the client stopped reading a response"),
@@ -126,7 +152,7 @@ impl Drop for UnsentChunk {
 struct MonitoredBody {
     body: Body,
     remainder: Bytes,
-    request: OpenRequest,
+    request: Arc<OpenRequest>,
     budget: ChunkBudget,
     /// Held until the next poll, which a closed flow-control window prevents.
     last_chunk: Option<Arc<UnsentChunk>>,
@@ -150,7 +176,8 @@ impl hyper::body::Body for MonitoredBody {
         }
         let (length, chunk) = (self.remainder.len().min(MAX_CHUNK_BYTES), self.request.0.track_chunk(&self.budget));
         self.last_chunk = Some(Arc::clone(&chunk));
-        Poll::Ready(Some(Ok(Frame::data(attach_guard(self.remainder.split_to(length), chunk)))))
+        let request = Arc::clone(&self.request);
+        Poll::Ready(Some(Ok(Frame::data(attach_guard(self.remainder.split_to(length), (chunk, request))))))
     }
 
     fn is_end_stream(&self) -> bool {
@@ -163,13 +190,26 @@ impl hyper::body::Body for MonitoredBody {
     }
 }
 
+/// Keeps `request` open while the head waits for the socket, which is all of a response without a body.
+fn attach_to_head(response: &mut Response, request: Arc<OpenRequest>) {
+    let Some(value) = response.headers_mut().values_mut().next() else { return };
+    let bytes = attach_guard(Bytes::copy_from_slice(value.as_bytes()), request);
+    *value = HeaderValue::from_maybe_shared(bytes).expect("the bytes are those of a valid value");
+    // HPACK's table would otherwise keep it.
+    value.set_sensitive(true);
+}
+
+/// `client` is `None` for a refused connection.
 pub async fn serve_http2(
     context: &Context,
+    client: Option<Arc<Connection>>,
     service: impl Service<hyper::Request<Incoming>, Response = Response, Error = Infallible, Future: Send + 'static>,
     socket: impl AsyncRead + AsyncWrite + Unpin + 'static,
 ) -> Result<(), axum::BoxError> {
     let progress = Progress {
         request_count: 0,
+        burst_count: 0,
+        peak_reservations: Vec::new(),
         last_request_end: Instant::now(),
         next_sequence: 0,
         unsent_chunks: BTreeMap::new(),
@@ -181,6 +221,7 @@ pub async fn serve_http2(
         let mut response = Box::pin(async move {
             let mut response = response.await?;
             let budget = response.extensions_mut().remove().unwrap_or(shared_budget);
+            attach_to_head(&mut response, Arc::clone(&request));
             let last_chunk = Some(request.0.track_chunk(&budget));
             Ok::<_, Infallible>(response.map(|body| MonitoredBody {
                 body,
@@ -191,7 +232,10 @@ pub async fn serve_http2(
             }))
         });
         // The first poll authenticates and counts the request, so that no queued task escapes the limits.
-        match response.as_mut().now_or_never() {
+        let result = response.as_mut().now_or_never();
+        let get_member_budget = || client.as_ref()?.peak_requests.lock().clone();
+        monitor.reserve_peak(|| get_member_budget().unwrap_or_else(|| context.peak_requests.clone()));
+        match result {
             Some(result) => Either::Left(std::future::ready(result)),
             None => Either::Right(response),
         }
@@ -207,8 +251,12 @@ pub async fn serve_http2(
             .initial_connection_window_size(RECEIVE_WINDOW_BYTES)
             .serve_connection(TokioIo::new(socket), service)
     );
+    let mut poll_connection = |task_context: &mut std::task::Context<'_>| {
+        monitor.begin_poll();
+        connection.as_mut().poll(task_context)
+    };
     tokio::select! {
-        result = connection.as_mut() => return Ok(result?),
+        result = std::future::poll_fn(&mut poll_connection) => return Ok(result?),
         result = monitor.wait_for_timeout(context.get_io_timeout()) => result?,
         () = context.shutdown.cancelled() => {}
     }

@@ -22,6 +22,9 @@ const GUARANTEED_OPEN_REQUESTS: usize = 256;
 /// Up to this many unread bytes, a member's responses do not depend on the others'.
 const GUARANTEED_RESPONSE_BYTES: usize = 512 << 10;
 const MAX_EXCESS_CHUNKS: u32 = 65_536;
+const MAX_PEAK_REQUESTS: u32 = 131_072;
+/// Of each member, and of all clients without a valid token. It holds two full connections.
+pub const GUARANTEED_PEAK_REQUESTS: u32 = 8192;
 
 /// An extension of every request for a non-public endpoint.
 #[derive(Clone)]
@@ -47,6 +50,8 @@ pub struct Resources {
     pub open_requests: Budget,
     /// Unsent chunks of HTTP/2 responses that count as no open request, such as refusals.
     pub excess_chunks: Budget,
+    /// The sum of each open HTTP/2 connection's highest number of concurrent requests.
+    pub peak_requests: Budget,
 }
 
 impl Resources {
@@ -59,6 +64,7 @@ impl Resources {
             response_bytes: Budget::new("max_response_bytes", limits.max_response_bytes),
             open_requests: Budget::new("max_open_requests", MAX_OPEN_REQUESTS),
             excess_chunks: Budget::new("unsent chunks", MAX_EXCESS_CHUNKS),
+            peak_requests: Budget::new("peak requests", MAX_PEAK_REQUESTS),
         }
     }
 
@@ -79,6 +85,8 @@ impl Resources {
                 .with_parent(&self.response_bytes, GUARANTEED_RESPONSE_BYTES),
             open_requests: self.open_requests.clone(),
             excess_chunks: self.create_chunk_share(),
+            peak_requests: (self.peak_requests.create_share(0))
+                .with_parent(&self.peak_requests, GUARANTEED_PEAK_REQUESTS as usize),
         }
     }
 }

@@ -55,6 +55,7 @@ async fn run_request(
     }
     let (caller, scope) = authenticate_request(context, &connection, &request)?;
     let member = Arc::clone(&caller.member);
+    *connection.peak_requests.lock() = Some(member.resources.peak_requests.clone());
     let result = run_member_request(context, connection, caller, scope, request, next).await;
     Ok(result.unwrap_or_else(|error| {
         (Extension(ChunkBudget(Some(member.resources.excess_chunks.clone()))), error).into_response()

@@ -190,7 +190,7 @@ async fn serve_http(
     socket: impl AsyncRead + AsyncWrite + Unpin + 'static,
     is_http2: bool,
 ) -> Result<(), axum::BoxError> {
-    let router = TowerToHyperService::new(router);
+    let (router, client) = (TowerToHyperService::new(router), connection.clone());
     let service = service_fn(move |mut request: hyper::Request<hyper::body::Incoming>| {
         if let Some(connection) = &connection {
             request.extensions_mut().insert(Arc::clone(connection));
@@ -198,7 +198,7 @@ async fn serve_http(
         router.call(request)
     });
     if is_http2 {
-        return crate::http2::serve_http2(context, service, socket).await;
+        return crate::http2::serve_http2(context, client, service, socket).await;
     }
     let mut connection = pin!(
         hyper::server::conn::http1::Builder::new()
