@@ -119,7 +119,12 @@ fn read_field<const N: usize>(target: &[u8; 32], offset: usize) -> [u8; N] {
 
 impl Action {
     /// Whether both are the same order (K18). A leg's `group_hash` depends on the height of signing, so it may differ.
+    /// Before rule version 3, a freeze of one direction had both flags.
     pub fn is_retry_of(mut self, first: Self) -> bool {
+        if let (Self::MaskedFreeze { direction, .. }, Self::Freeze { to, debits, credits }) = (self, first) {
+            let is_frozen = if direction == FreezeDirection::Debits { debits } else { credits };
+            return self == Self::MaskedFreeze { to, direction, is_frozen };
+        }
         if let (Self::Leg { group_hash, .. }, Self::Leg { group_hash: first_hash, .. }) = (&mut self, first) {
             *group_hash = first_hash;
         }

@@ -126,7 +126,9 @@ class EncodedAction(NamedTuple):
     def is_retry_of(self, first: "EncodedAction") -> bool:
         """A leg's group hash depends on the height of signing, so it is not compared."""
         length = 8 if self.kind == LEG_KIND else 32
-        if self.kind != first.kind or self.value != first.value:
+        # Before rule version 3, a freeze of one direction had both flags.
+        kept_flags = self.value >> 2 if self.is_masked_freeze() and not first.is_masked_freeze() else 0
+        if self.kind != first.kind or self.value != first.value & ~kept_flags | kept_flags << 2:
             return False
         return self.target[:length].rstrip(b"\0") == first.target[:length].rstrip(b"\0")
 

@@ -511,6 +511,10 @@ fn test_bug_841_retry_of_a_row_without_a_recorded_version_is_refused_after_its_c
     b.assert_pay("1,8,10, 1,7,950,salary", "", 0, "2 settled;");
     fund_sender(&workspace);
     for option in ["", "--retry-rejected", "--cancel"] {
+        workspace.write_file(
+            "a/rows.csv.result.csv",
+            "line,from,to,amount,reference,status,reason,height,index,transaction_id,payment_reference\n",
+        );
         a.assert_pay(&format!("1,8,10, {LARGE_ROW}"), option, 3, "has added or corrected rows");
         assert_eq!(a.read_statuses()[1], "salary=unknown");
     }
@@ -594,4 +598,37 @@ fn marker_between_a_rejection_and_the_fence_stops_the_next_generation() {
     b.assert_pay(LARGE_ROW, "", 1, "1 rejected;");
     b.assert_pay("1,7,950,salary", "", 3, "did not see a rejection");
     workspace.assert_received(7, 0);
+}
+
+#[test]
+fn test_bug_854_first_run_after_the_upgrade_records_an_added_row() {
+    let workspace = Workspace::create();
+    let (devnet, [a, b, _]) = (workspace.start_devnet(), create_machines(&workspace));
+    pay_as_earlier_release(&workspace, &devnet, &[(1, 8, 10, 0)], &[(2, 7, LARGE_AMOUNT, 0)]);
+    b.assert_pay("1,8,10,", "", 0, "1 settled;");
+    a.assert_pay("1,8,10, 2,7,1500000000,", "", 1, "1 settled, 1 rejected;");
+    b.assert_pay("1,8,10, 3,7,700,", "", 3, "another copy of the file has added");
+    workspace.assert_received(7, 0);
+}
+
+#[test]
+fn test_bug_863_own_late_marker_does_not_stop_a_retry() {
+    let workspace = Workspace::create();
+    let (devnet, [a, ..]) = (workspace.start_devnet(), create_machines(&workspace));
+    pay_as_earlier_release(&workspace, &devnet, &[(1, 8, 10, 0)], &[(2, 7, LARGE_AMOUNT, 0)]);
+    workspace.run_command("transfer --from 3 --to 2 --amount 600000000");
+    a.assert_pay("1,8,10, 2,7,1500000000,", "--retry-rejected", 0, "2 settled;");
+    workspace.assert_received(7, LARGE_AMOUNT);
+}
+
+#[test]
+fn test_bug_868_retry_keeps_the_occurrence_of_a_label() {
+    let workspace = Workspace::create();
+    let (_devnet, [a, b, _]) = (workspace.start_devnet(), create_machines(&workspace));
+    a.assert_pay(LARGE_ROW, "", 1, "1 rejected;");
+    b.assert_pay(LARGE_ROW, "", 1, "1 rejected;");
+    fund_sender(&workspace);
+    a.assert_pay(&format!("1,7,1500000000,bonus {LARGE_ROW}"), "--retry-rejected", 1, "1 settled, 1 rejected;");
+    b.assert_pay(LARGE_ROW, "", 0, "1 settled;");
+    assert_eq!(a.read_statuses(), ["bonus=rejected", "salary=settled"]);
 }

@@ -54,11 +54,23 @@ pub struct Attempt {
     pub receipt_id: Option<TransactionId>,
     /// `None` while the journal does not know for which of several equal rows it was signed.
     pub label: Option<LabelDigest>,
+    /// The latest label of an earlier generation. It keeps a row at its occurrence, but proves nothing.
+    pub earlier_label: Option<LabelDigest>,
+    /// `--cancel` added it after a rejection. Without a result, only `--retry-rejected` may sign it as a payment.
+    pub is_cancel_pending: bool,
 }
 
 impl Attempt {
     pub fn new(request: Request, replaced_index: Option<usize>) -> Self {
-        Self { request, replaced_index, resolution: None, receipt_id: None, label: None }
+        Self {
+            request,
+            replaced_index,
+            resolution: None,
+            receipt_id: None,
+            label: None,
+            earlier_label: None,
+            is_cancel_pending: false,
+        }
     }
 
     pub fn get_row(&self) -> RowId {

@@ -5,13 +5,14 @@
 //! fence, unless that marker precedes the rejection. Each reads the other's entry after it has settled its own, so at
 //! least one of them stops.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use anyhow::{Result, anyhow, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use qledger_client::{CheckOptions, Payment, SentPayments, TransactionOutcome};
 use qledger_types::{AccountId, Action, Height, Reference, TransactionKind};
 
+use super::attempt::Attempt;
 use super::batch::{Order, build_alias_search, derive_fence_reference, derive_marker_reference};
 use super::sender::Sender;
 use super::unique::Candidate;
@@ -58,6 +59,17 @@ impl Sender {
         let unused_through = self.get_bound().await?;
         let build_cancel = |from: &_| Payment { unused_through, ..Payment::new(*from, reference, Action::Cancel) };
         Ok(senders.into_iter().map(build_cancel).collect())
+    }
+
+    /// Settles the fence of each sender whose missing marker follows a rejection. That marker would otherwise stop its retry.
+    pub async fn fence_late_markers(&self, markers: &[Payment], keys: &SenderKeys) -> Result<()> {
+        let get_rejected_sender = |attempt: &Attempt| attempt.get_rejection_height().map(|_| attempt.get_row().from);
+        let rejected =
+            HashSet::<_>::from_iter(self.journal.lock().get_attempts().iter().filter_map(get_rejected_sender));
+        let senders =
+            Vec::from_iter(markers.iter().map(|marker| marker.id.from).filter(|from| rejected.contains(from)));
+        let fences = self.list_cancels(&senders, derive_fence_reference(&self.batch_id)).await?;
+        self.settle_cancels(&fences, keys).await.map(drop)
     }
 
     /// Succeeds once no copy can settle a generation that precedes one of `candidates`.

@@ -65,6 +65,8 @@ pub enum Entry {
     FileVersion(u64),
     /// By attempt index.
     Labels(Vec<(usize, LabelDigest)>),
+    /// The form of `Ordered` for `--cancel`.
+    CancelsOrdered(Vec<(Order, Option<usize>)>),
 }
 
 pub struct Journal {
@@ -162,11 +164,8 @@ impl Journal {
                     self.attempts.push(Attempt { label, ..Attempt::new(request, replaced_index) });
                 }
             }
-            Entry::Ordered(orders) => {
-                for (order, replaced_index) in orders {
-                    self.attempts.push(Attempt::new(Request::Unique(order), replaced_index));
-                }
-            }
+            Entry::Ordered(orders) => self.add_orders(orders, false),
+            Entry::CancelsOrdered(orders) => self.add_orders(orders, true),
             Entry::Resolved(results) => {
                 let results = results.into_iter().map(|(index, resolution)| (index, resolution, None));
                 self.apply_entry(Entry::Decided(results.collect()))?;
@@ -193,6 +192,17 @@ impl Journal {
             Entry::FileVersion(deadline_ms) => _ = self.file_deadlines.insert(deadline_ms),
         }
         Ok(())
+    }
+
+    fn add_orders(&mut self, orders: Vec<(Order, Option<usize>)>, is_cancel: bool) {
+        for (order, replaced_index) in orders {
+            let replaced = replaced_index.and_then(|index| self.attempts.get(index));
+            self.attempts.push(Attempt {
+                earlier_label: replaced.and_then(|attempt| attempt.label.or(attempt.earlier_label)),
+                is_cancel_pending: is_cancel && replaced.and_then(Attempt::get_rejection_height).is_some(),
+                ..Attempt::new(Request::Unique(order), replaced_index)
+            });
+        }
     }
 
     fn write_header(&self, committed_length: u64) -> Result<()> {
@@ -233,6 +243,10 @@ impl Journal {
 
     pub fn has_file_version(&self, deadline_ms: u64) -> bool {
         self.file_deadlines.contains(&deadline_ms)
+    }
+
+    pub fn has_any_file_version(&self) -> bool {
+        !self.file_deadlines.is_empty()
     }
 
     pub fn get_first_attempts(&self) -> &[Attempt] {

@@ -52,6 +52,7 @@ impl Sender {
         if senders.is_empty() {
             return Ok(());
         }
+        self.fence_late_markers(markers, keys).await?;
         let outcomes = self.client.send_payments(markers, &|from| keys.get_key(from)).await;
         outcomes.iter().try_for_each(|outcome| self.check_marker(registration, outcome))?;
         if self.stop_reason.get().is_none() {

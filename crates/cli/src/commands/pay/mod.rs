@@ -221,7 +221,7 @@ async fn send_payments(sender: &Arc<Sender>) -> Result<()> {
         |index: &Option<usize>| index.is_some_and(|index| sender.journal.lock().get_attempts()[index].is_settled());
     // Without its markers, a copy of a batch from rule version 1 would be paid again, and so would an edited row.
     let is_registered = sender.rows.iter().all(|row| sender.journal.lock().has_marker(row.from));
-    if is_registered && matches.iter().all(is_settled) {
+    if is_registered && !sender.has_unrecorded_version() && matches.iter().all(is_settled) {
         sender.print_earlier_count();
         return sender.save_file_version();
     }

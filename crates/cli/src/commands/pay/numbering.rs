@@ -53,7 +53,7 @@ impl Uncertainty {
         match self {
             Self::Replaced => format!(
                 "this row was replaced by a corrected file, whose row may have settled: {fields}. Run the latest version \
-                 of the file"
+                 of the file. If this is the latest, the row was replaced earlier, and only a new batch can pay it"
             ),
             Self::Ambiguous { settled_count } => format!(
                 "{settled_count} of the batch's equal rows settled, and this journal cannot pair them with the file's \
@@ -107,7 +107,7 @@ pub fn pair_rows(rows: &[PaymentRow], ids: &[RowId], attempts: &[Attempt], other
     Ok(Pairing { matches, uncertain_groups })
 }
 
-/// Permutes the `matches` of the equal rows at `indexes`. Returns the attempts that it paired by line instead.
+/// Permutes the `matches` of the equal rows at `indexes`. Returns the attempts that it paired without their own labels.
 fn pair_by_label(
     rows: &[PaymentRow],
     indexes: &[usize],
@@ -135,7 +135,12 @@ fn pair_by_label(
             index.inspect(|&index| matches[index] = Some(attempt_index)).is_none()
         });
     }
-    let mut remaining = unpaired.iter().copied();
+    let mut remaining = unpaired.clone();
+    remaining.retain(|&attempt_index| {
+        let index = attempts[attempt_index].earlier_label.and_then(|label| rows_by_label.get_mut(&label)?.pop());
+        index.inspect(|&index| matches[index] = Some(attempt_index)).is_none()
+    });
+    let mut remaining = remaining.into_iter();
     indexes.iter().for_each(|&index| matches[index] = matches[index].or_else(|| remaining.next()));
     unpaired
 }

@@ -70,8 +70,9 @@ impl Sender {
         let keys = Arc::new(mark_unknown(keys)?);
 
         let adds_rows = candidates.iter().any(|(_, index)| index.is_none());
-        let pays_added_row = !self.arguments.cancel && self.has_added_row(orders.iter().map(|order| order.row));
-        if (adds_rows || pays_added_row) && !self.journal.lock().get_attempts().is_empty() {
+        let pays_added_row = self.has_added_row(orders.iter().map(|order| order.row));
+        let needs_version = !self.arguments.cancel && (pays_added_row || self.has_unrecorded_version());
+        if (adds_rows || needs_version) && !self.journal.lock().get_attempts().is_empty() {
             self.check_removed_rows()?;
             match stored {
                 Some(_) => self.record_file_version(&registration).await?,
@@ -84,17 +85,26 @@ impl Sender {
             self.append_entry(Entry::Registration(registration.clone()))?;
         }
         self.send_markers(&registration, unmarked_senders, &markers, &keys).await?;
-        self.save_file_version()?;
+        if adds_rows || needs_version || !self.has_unrecorded_version() {
+            self.save_file_version()?;
+        }
         self.label_pending_orders(&keys).await?;
         loop {
-            let send_chunk = |sender: Arc<Self>, chunk| sender.decide_orders(Arc::clone(&keys), chunk);
-            let orders = self.list_unresolved(Attempt::get_order);
-            self.run_chunks("sent", &orders, MAX_CONCURRENT_CHUNKS, &self.stop_reason, send_chunk).await?;
-            if !self.arguments.cancel || orders.is_empty() || self.stop_reason.get().is_some() {
+            let is_cancel = |&(index, _): &(usize, Order)| {
+                let is_cancel_pending = self.journal.lock().get_attempts()[index].is_cancel_pending;
+                self.arguments.cancel || (is_cancel_pending && !self.arguments.retry_rejected)
+            };
+            let (cancels, payments): (Vec<_>, Vec<_>) =
+                self.list_unresolved(Attempt::get_order).into_iter().partition(is_cancel);
+            for (orders, is_cancel) in [(&cancels, true), (&payments, false)] {
+                let send_chunk = |sender: Arc<Self>, chunk| sender.decide_orders(Arc::clone(&keys), chunk, is_cancel);
+                self.run_chunks("sent", orders, MAX_CONCURRENT_CHUNKS, &self.stop_reason, send_chunk).await?;
+            }
+            if !self.arguments.cancel || cancels.is_empty() || self.stop_reason.get().is_some() {
                 return Ok(());
             }
             // A cancel that returned an earlier result has not stopped the generation after that result.
-            let rows = BTreeSet::from_iter(orders.iter().map(|(_, order)| order.row));
+            let rows = BTreeSet::from_iter(cancels.iter().map(|(_, order)| order.row));
             let mut candidates = self.find_new_orders(LookupPurpose::SignKnownBatch).await?;
             candidates.retain(|(order, _)| rows.contains(&order.row));
             self.append_orders(&self.select_payable(candidates, start_height).await?)?;
@@ -118,6 +128,12 @@ impl Sender {
         }
         self.fetch_other_versions().await?;
         self.save_labels(|_, _| false)
+    }
+
+    /// Whether an earlier release has added a row of this file, which the ledger then has no version for.
+    pub fn has_unrecorded_version(&self) -> bool {
+        let has_any_version = self.journal.lock().has_any_file_version();
+        !has_any_version && self.has_added_row(self.rows.iter().copied())
     }
 
     /// Whether the first file lacks one of `rows`. If an earlier release added that row, a correction has not closed it.
@@ -145,7 +161,8 @@ impl Sender {
 
     fn append_orders(&self, candidates: &[Candidate]) -> Result<()> {
         let mut chunks = candidates.chunks(CHUNK_SIZE * MAX_CONCURRENT_CHUNKS);
-        chunks.try_for_each(|chunk| self.append_entry(Entry::Ordered(chunk.to_vec())).map(drop))
+        let build_entry = if self.arguments.cancel { Entry::CancelsOrdered } else { Entry::Ordered };
+        chunks.try_for_each(|chunk| self.append_entry(build_entry(chunk.to_vec())).map(drop))
     }
 
     /// The next order of each row that is not paid or pending. Another copy may have sent it, also for a rejected row.
@@ -260,12 +277,17 @@ impl Sender {
         self.record_outcomes(outcomes.into_iter()).map(|()| successors)
     }
 
-    async fn decide_orders(self: Arc<Self>, keys: Arc<SenderKeys>, attempts: Vec<(usize, Order)>) -> Result<()> {
+    async fn decide_orders(
+        self: Arc<Self>,
+        keys: Arc<SenderKeys>,
+        attempts: Vec<(usize, Order)>,
+        is_cancel: bool,
+    ) -> Result<()> {
         let deadline_ms = self.arguments.deadline_ms.unwrap_or(0);
         let get_replaced_index = |index: usize| self.journal.lock().get_attempts()[index].replaced_index;
         let candidates = Vec::from_iter(attempts.iter().map(|(index, order)| (*order, get_replaced_index(*index))));
         let build_payment = |order: &Order| Payment { deadline_ms, ..order.build_payment(&self.batch_id) };
-        let build_request = if self.arguments.cancel { Payment::to_cancel } else { std::convert::identity };
+        let build_request = if is_cancel { Payment::to_cancel } else { std::convert::identity };
         let outcomes = self.decide_generations(&candidates, &keys, build_payment, build_request).await?;
         let (mut results, mut later_results) = (Vec::new(), Vec::new());
         for ((index, order), outcome) in attempts.into_iter().zip(outcomes) {
