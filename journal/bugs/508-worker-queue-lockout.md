@@ -6,7 +6,7 @@ Found by an independent model tester.
 
 **Cause.** Each pool of workers had one queue in arrival order.
 
-**Fix.** A member has at most four positions in a pool's queue. Its further work waits behind its own. All `/v1/stream` subscribers still share one queue, on their own pool.
+**Fix.** A member has at most four positions in a pool's queue. Its further work waits behind its own. For streams, see bug 869.
 
 **Test.** `test_bug_508_member_waits_behind_few_jobs_of_another` runs in CI. The extended test in `testing/regressions` fails on 04284e4.
 

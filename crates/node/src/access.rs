@@ -37,6 +37,8 @@ pub fn read_observers(path: &Path) -> Result<HashSet<PublicKey>> {
 }
 
 fn parse_observers(text: &str) -> Result<HashSet<PublicKey>> {
+    // An error quotes its line in the log.
+    let text = crate::key_file::redact_keys(text);
     let mut keys = HashSet::new();
     for (line_number, line) in (1..).zip(text.trim_start_matches('\u{feff}').lines()) {
         let fields: Vec<_> = line.split_whitespace().take_while(|field| !field.starts_with('#')).collect();

@@ -82,7 +82,7 @@ pub async fn supervise_ledger(node: &Arc<Node>) -> Result<Infallible> {
                 }
             },
         };
-        while let Some(snapshot) = run_until_replaced(node, ledger.clone(), &starting_point).await? {
+        while let Some(snapshot) = run_until_replaced(node, check_rule_version(&ledger)?, &starting_point).await? {
             let height = ledger.get_height();
             // Frees the old state before the new one opens.
             drop(ledger);
@@ -91,6 +91,17 @@ pub async fn supervise_ledger(node: &Arc<Node>) -> Result<Infallible> {
         }
         opened = open_ledger(node).await?;
     }
+}
+
+/// A checkpoint can hold rules that no change has passed through this release's checks.
+fn check_rule_version(ledger: &Arc<Ledger>) -> Result<Arc<Ledger>> {
+    let version = ledger.get_head().tip.registry.membership.get_rule_version();
+    let max_version = qledger_types::RULE_VERSION;
+    anyhow::ensure!(
+        version <= max_version,
+        "the chain has rule version {version}, expected at most {max_version}; upgrade this node"
+    );
+    Ok(Arc::clone(ledger))
 }
 
 enum FetchOutcome<T> {

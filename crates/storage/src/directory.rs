@@ -13,7 +13,7 @@ use crate::monitor::Counters;
 use crate::record_file::RecordFile;
 
 /// The version of every format in `spec/storage.md`. The records of version 1 stay readable in place.
-pub const FORMAT_VERSION: u32 = 2;
+pub const FORMAT_VERSION: u32 = 3;
 
 pub const BATCH_DIRECTORY: &str = "batches";
 pub const BLOCK_DIRECTORY: &str = "blocks";

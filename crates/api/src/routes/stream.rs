@@ -24,7 +24,7 @@ use tokio_util::sync::CancellationToken;
 use utoipa::IntoParams;
 
 use super::build_history_error;
-use crate::budget::Reservation;
+use crate::budget::{MEMBER_NAME, Reservation};
 use crate::context::Context;
 use crate::error::{ApiError, ApiResult};
 use crate::extract::{Query, read_body};
@@ -62,6 +62,7 @@ pub struct StartQuery {
 
 struct Subscriber {
     context: Arc<Context>,
+    member_name: Arc<str>,
     /// Sorted. Empty for every account.
     accounts: Arc<[AccountId]>,
     cursor: StreamCursor,
@@ -121,7 +122,9 @@ async fn open_stream(
     let ledger = context.get_ledger_for_read(query.min_height).await?;
     let cursor = cursor.unwrap_or(StreamCursor { height: ledger.get_height() + 1, index: 0 });
     let cursor = cursor.max(StreamCursor::FIRST);
-    let mut subscriber = Subscriber { context, accounts, cursor, revocation: caller.revocation, _reservation };
+    let member_name = Arc::clone(&caller.member.name);
+    let mut subscriber =
+        Subscriber { context, member_name, accounts, cursor, revocation: caller.revocation, _reservation };
 
     // The id tells a reconnecting browser where this stream began. The first page is read before the response starts,
     // so that missing history is an HTTP error.
@@ -131,7 +134,10 @@ async fn open_stream(
     }
     let later_chunks = futures_util::stream::unfold(Some(subscriber), |subscriber| async move {
         let mut subscriber = subscriber.filter(|subscriber| !subscriber.context.shutdown.is_cancelled())?;
-        let result = subscriber.revocation.clone().run_until_cancelled_owned(subscriber.read_chunk()).await;
+        let revocation = subscriber.revocation.clone();
+        // The body runs outside the handler's scope.
+        let read = MEMBER_NAME.scope(Arc::clone(&subscriber.member_name), subscriber.read_chunk());
+        let result = revocation.run_until_cancelled_owned(read).await;
         Some(match result.unwrap_or_else(|| Err(ApiError::new(ErrorCode::Unauthorized, "the token was revoked"))) {
             Ok(chunk) => (chunk, Some(subscriber)),
             Err(error) => {

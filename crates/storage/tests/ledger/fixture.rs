@@ -106,7 +106,7 @@ fn check_fixture(version: u32) {
     let statistics = ledger.get_statistics();
     assert_eq!((statistics.checkpoint_height, statistics.damaged_record_count), (CHECKPOINT_HEIGHT, 0));
     assert!(
-        !index_files.is_empty() && index_files.iter().all(|path| path.exists() == (version == FORMAT_VERSION)),
+        !index_files.is_empty() && index_files.iter().all(|path| path.exists() == (version >= 2)),
         "only outdated runs are rebuilt"
     );
     assert_eq!(fs::read(node.build_path("format")).unwrap()[8..12], FORMAT_VERSION.to_le_bytes());

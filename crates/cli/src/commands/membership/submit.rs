@@ -146,8 +146,9 @@ fn is_in_effect(status: &AdminStatus, operation: &Operation) -> bool {
                 membership.rules.iter().any(|rules| rules.get_member(*id) == Some(member))
             }
             ChangeAction::SetIssuer(account) => membership.rules.iter().any(|rules| rules.issuer == *account),
-            ChangeAction::ReplaceOperatorKey { new_key, .. } => {
-                membership.list_active().any(|(_, validator)| validator.operator_key == *new_key)
+            ChangeAction::ReplaceOperatorKey { old_key, new_key } => {
+                let has_key = |key| membership.list_active().any(|(_, validator)| validator.operator_key == key);
+                has_key(*new_key) && !has_key(*old_key)
             }
         },
         Operation::Rotation(rotation) | Operation::ProvedRotation { rotation, .. } => (membership
