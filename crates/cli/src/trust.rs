@@ -4,7 +4,7 @@
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
-use qledger_client::{ChainState, ClientError, StateLocation, VerifiedHeader};
+use qledger_client::{ChainState, Client, ClientError, ClientOptions, StateLocation, VerifiedHeader};
 use qledger_types::{CertifiedHeader, Genesis, TrustedHeader};
 
 use crate::connection::{NetworkArguments, run_async};
@@ -23,7 +23,8 @@ pub fn confirm_header(
 ) -> Result<String> {
     // Nodes come first, because a trusted header confirms no later block.
     let mut node_failure = String::from("no node is listed");
-    if network.devnet.is_some() || !network.urls.is_empty() {
+    let has_nodes = network.devnet.is_some() || !network.urls.is_empty();
+    if has_nodes {
         match run_async(async { Ok(network.build_client(NODE_TIMEOUT)?.confirm_header(certified).await) }) {
             Ok(Ok(header)) => return Ok(format!("{}, from the listed nodes", convert_header(&header))),
             Ok(Err(error)) if error.is_fatal() || matches!(error, ClientError::Proof(_)) => return Err(error.into()),
@@ -36,6 +37,15 @@ pub fn confirm_header(
     if let Some(trusted) =
         network.trusted_header.filter(|trusted| *trusted == genesis_header || contains_header(*trusted))
     {
+        if has_nodes
+            && trusted.height < certified.header.height
+            && let Some(header) = confirm_later_header(network, genesis, certified)?
+        {
+            return Ok(format!(
+                "{trusted}, from --trusted-header, and {}, from the listed nodes",
+                convert_header(&header)
+            ));
+        }
         return Ok(format!("{trusted}, from --trusted-header ({node_failure})"));
     }
     if let Some(trusted) = network.trusted_header {
@@ -47,6 +57,23 @@ pub fn confirm_header(
         )
     })?;
     Ok(format!("{}, from the client state", convert_header(&header)))
+}
+
+/// Asks the nodes about a block whose own history contains the trusted header, which they may have pruned. Returns
+/// `None` only if no node gives any verified header.
+fn confirm_later_header(
+    network: &NetworkArguments,
+    genesis: &Genesis,
+    certified: &CertifiedHeader,
+) -> Result<Option<VerifiedHeader>> {
+    // The trusted header does not vouch for these answers, so they must not enter the stored state.
+    let (connection, state) = (network.build_connection_options()?, StateLocation::Memory);
+    let options = ClientOptions { connection, timeout: NODE_TIMEOUT, state, ..Default::default() };
+    let client = Client::new(genesis.clone(), &network.list_urls()?, options)?;
+    match run_async(async { Ok(client.confirm_header(certified).await) })? {
+        Err(error) if !error.is_fatal() && client.get_verified_height() == 0 => Ok(None),
+        result => Ok(Some(result?)),
+    }
 }
 
 fn confirm_with_stored_header(genesis: &Genesis, certified: &CertifiedHeader) -> Result<VerifiedHeader> {

@@ -50,6 +50,14 @@ pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
     run_async(async {
         // The statement ends at this state, however many entries arrive meanwhile.
         let account = client.get_account(arguments.account).await?;
+        anyhow::ensure!(
+            arguments.after_entry <= account.entry_count,
+            "--after-entry is {}, but account {} has only {} entries at height {}",
+            arguments.after_entry,
+            account.id,
+            account.entry_count,
+            account.height
+        );
         writer.write_record(COLUMNS)?;
         let (mut last_entry, mut page_size) = (arguments.after_entry, FIRST_PAGE_ENTRIES);
         while last_entry < account.entry_count {
