@@ -23,12 +23,12 @@ pub fn confirm_header(
 ) -> Result<String> {
     // Nodes come first, because a trusted header confirms no later block.
     let mut node_failure = String::from("no node is listed");
-    let has_nodes = network.devnet.is_some() || !network.urls.is_empty();
-    if has_nodes {
+    let mut has_nodes = false;
+    if network.devnet.is_some() || !network.urls.is_empty() {
         match run_async(async { Ok(network.build_client(NODE_TIMEOUT)?.confirm_header(certified).await) }) {
             Ok(Ok(header)) => return Ok(format!("{}, from the listed nodes", convert_header(&header))),
             Ok(Err(error)) if error.is_fatal() || matches!(error, ClientError::Proof(_)) => return Err(error.into()),
-            Ok(Err(error)) => node_failure = error.to_string(),
+            Ok(Err(error)) => (node_failure, has_nodes) = (error.to_string(), true),
             Err(error) if error.downcast_ref().is_some_and(ClientError::is_fatal) => return Err(error),
             Err(error) => node_failure = format!("{error:#}"),
         }

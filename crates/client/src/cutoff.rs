@@ -231,10 +231,7 @@ impl Client {
             return Ok(0);
         }
         if first_height > self.state.get_head().height {
-            // The latest header also shows how many further blocks are final.
-            let attempt = |node: RawClient| async move {
-                self.fetch_latest_header(&node.with_min_height(first_height.max(self.get_verified_height()))).await
-            };
+            let attempt = |node: RawClient| async move { self.fetch_head_through(&node, first_height).await };
             self.run_call(RequestKind::NextBlock, attempt).await?;
         }
         let finalized = first_height..=self.state.get_head().height.clamp(first_height, *heights.end());

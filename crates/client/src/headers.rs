@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use futures_util::TryStreamExt;
 use futures_util::stream::FuturesOrdered;
+use futures_util::{TryFutureExt, TryStreamExt};
 use parking_lot::Mutex;
 use qledger_schema::BlockView;
 use qledger_types::{CertifiedHeader, Height};
@@ -49,15 +49,26 @@ impl Client {
         if let Some(header) = get_cached() {
             return Ok(header);
         }
-        let lease = {
-            let mut locks = self.header_locks.lock();
-            if locks.len() >= MAX_HEADER_LOCKS {
-                locks.pop_first();
-            }
-            Arc::clone(locks.entry((height, node.get_url().into())).or_default())
-        };
+        let lease = self.get_header_lease(height, node.get_url().into());
         let fetch_header = Box::pin(async { self.verify_header(node, &source.await?).await });
         lease.get_or_compute(self.node_set.options.stall_timeout, get_cached, fetch_header).await
+    }
+
+    /// Waits at the node until the head has reached `height`. Its latest header also shows how many later blocks are final.
+    pub(crate) async fn fetch_head_through(&self, node: &RawClient, height: Height) -> Result<(), ClientError> {
+        let lease = self.get_header_lease(height, format!("{}/latest", node.get_url()));
+        let get_cached = || (self.state.get_head().height >= height).then_some(());
+        let node = node.with_min_height(height.max(self.get_verified_height()));
+        let fetch_header = Box::pin(self.fetch_latest_header(&node).map_ok(drop));
+        lease.get_or_compute(self.node_set.options.stall_timeout, get_cached, fetch_header).await
+    }
+
+    fn get_header_lease(&self, height: Height, source: String) -> Arc<Lease> {
+        let mut locks = self.header_locks.lock();
+        if locks.len() >= MAX_HEADER_LOCKS {
+            locks.pop_first();
+        }
+        Arc::clone(locks.entry((height, source)).or_default())
     }
 
     /// Skips the signature checks if the header or its child is cached.

@@ -245,7 +245,7 @@ impl RawClient {
         wait: Duration,
     ) -> Result<TransactionStatus, ClientError> {
         let path = format!("/v1/transactions?proof={with_proof}&wait_ms={}", wait.as_millis());
-        self.read_json(self.build_request(Method::POST, &path).json(request), wait).await
+        self.decode_json(&self.read_response(self.build_request(Method::POST, &path).json(request), wait).await?)
     }
 
     /// Submits up to [`qledger_schema::MAX_SUBMISSION_TRANSACTIONS`] in binary. The node answers as soon as none is

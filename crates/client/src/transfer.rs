@@ -37,13 +37,14 @@ impl RawClient {
         self.transfers.received_byte_count.load(Ordering::Relaxed)
     }
 
-    /// Like [`Self::read_response`], but first waits until the limit of open reads permits it.
+    /// Like [`Self::read_response`], but first waits until the limit of open reads permits it. A long poll is exempt.
     pub(crate) async fn read_within_limit(
         &self,
         request: RequestBuilder,
         wait: Duration,
     ) -> Result<Vec<u8>, ClientError> {
-        if self.transfers.read_permits.is_none() || self.transfers.is_multiplexed.load(Ordering::Relaxed) {
+        let Transfers { read_permits, is_multiplexed, .. } = &*self.transfers;
+        if read_permits.is_none() || is_multiplexed.load(Ordering::Relaxed) || !wait.is_zero() {
             return self.read_response(request, wait).await;
         }
         // A task returns its permit even if the caller is no longer polled. Dropping the set cancels it.

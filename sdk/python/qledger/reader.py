@@ -124,7 +124,7 @@ class Reader:
             if first_height > self._chain.head.height:
                 # The latest header also shows how many further blocks are final.
                 kind = RequestKind.from_block_interval(session.nodes.block_interval_s)
-                session.run_call(kind, partial(self._fetch_latest_header, first_height))
+                session.run_call(kind, partial(self._fetch_head_through, first_height))
             end_height = min(self._chain.head.height, self._chain.head.height if last_height is None else last_height)
             heights = range(first_height, end_height + 1)
             if heights and not self._chain.get_header(first_height):
@@ -141,8 +141,10 @@ class Reader:
                 yield height, download.result()
             first_height += len(window)
 
-    def _fetch_latest_header(self, min_height: int, node: Node) -> VerifiedHeader:
-        return self._headers.fetch_latest_header(node.replace_min_height(max(min_height, node.min_height)))
+    def _fetch_head_through(self, height: int, node: Node) -> None:
+        with self._fetch_locks.hold_lock(node, height):
+            if self._chain.head.height < height:
+                self._headers.fetch_latest_header(node.replace_min_height(max(height, node.min_height)))
 
     def _get_header(self, height: int) -> VerifiedHeader:
         interval_s = self._session.nodes.block_interval_s

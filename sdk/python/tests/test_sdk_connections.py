@@ -10,8 +10,9 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import pytest
+from mock_network import MockNode, Network
 
-from qledger import TransportError
+from qledger import Client, TransportError
 from qledger.connections import MAX_ERROR_BYTES, HttpClient
 from qledger.transport import normalize_url
 
@@ -111,11 +112,20 @@ def serve_slowly(prefix: bytes, part: bytes, part_count: int) -> Iterator[str]:
         yield f"http://127.0.0.1:{listener.getsockname()[1]}"
 
 
-def test_bug_512_request_ends_with_its_call() -> None:
-    call_ended = threading.Event()
-    call_ended.set()
-    with serve_slowly(b"", b"", 300) as url, pytest.raises(TransportError, match="the call has ended"):
-        HttpClient([url], None, None).send_request(url, "/", None, "", 20, call_ended=call_ended)
+def test_bug_512_request_ends_with_its_call(network: Network) -> None:
+    network.nodes.append(node := MockNode(network.honest_handler))
+    with socket.create_server(("127.0.0.1", 0)) as silent_listener:
+        urls = [node.url, f"http://127.0.0.1:{silent_listener.getsockname()[1]}"]
+        with Client(network.chain.genesis, urls, timeout_s=120, request_timeout_s=120) as client:
+            network.chain.append_block()
+            client.get_latest_header()
+            silent_listener.settimeout(20)
+            request = b""
+            # A probe may have connected first. A read times out unless the client has closed the connection.
+            while not request.startswith(b"GET /v1/blocks/latest"):
+                with silent_listener.accept()[0] as connection, connection.makefile("rb") as stream:
+                    connection.settimeout(20)
+                    request = stream.read()
 
 
 def test_bug_514_timeout_bounds_a_slow_header() -> None:
