@@ -1,5 +1,6 @@
 """Fetches headers and membership transitions from one node, and verifies them against the known chain."""
 
+import time
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
@@ -96,18 +97,20 @@ class HeaderReader:
 
     def _fetch_hash_chain(self, node: Node, parent_height: int, trusted_height: int) -> None:
         """Cache the headers from `trusted_height` down to the child of `parent_height`."""
-        missing = (height for height in range(trusted_height, parent_height, -1) if not self.chain.get_header(height))
-        for highest in missing:
-            # Concurrent calls share a window, and wait only briefly for a slow node.
-            with self._fetch_locks.try_lock(highest, STALL_TIMEOUT_S):
-                heights = range(highest, max(parent_height, highest - LINK_WINDOW_SIZE), -1)
-                futures = [
-                    self.nodes.workers.submit_task(partial(fetch_certified, node, height))
-                    for height in heights
-                    if not self.chain.get_header(height)
-                ]
-                for future in futures:
-                    self._insert_link(node, future.result(), trusted_height)
+        for highest in range(trusted_height, parent_height, -1):
+            while not self.chain.get_header(highest):
+                node.check_call_is_open()
+                # Concurrent calls share a window. In each stall timeout one of them can bypass a slow node.
+                period = time.monotonic() // STALL_TIMEOUT_S
+                with self._fetch_locks.try_lock(period, STALL_TIMEOUT_S) as is_locked:
+                    if is_locked and not self.chain.get_header(highest):
+                        self._fetch_links(node, range(highest, parent_height, -1)[:LINK_WINDOW_SIZE], trusted_height)
+                        break
+
+    def _fetch_links(self, node: Node, heights: range, trusted_height: int) -> None:
+        missing = [height for height in heights if not self.chain.get_header(height)]
+        for future in [self.nodes.workers.submit_task(partial(fetch_certified, node, height)) for height in missing]:
+            self._insert_link(node, future.result(), trusted_height)
 
     def _insert_link(self, node: Node, certified: CertifiedHeader, trusted_height: int) -> None:
         if certified.header.height == trusted_height:
