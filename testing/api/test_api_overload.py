@@ -22,8 +22,6 @@ from overload import (
 SECONDS = 6
 # Two cores sustain this rate.
 LIGHT_RATE = 200
-# `pay` first sends this many batch markers, which are a light flow (D1).
-MARKER_COUNT = 16
 
 
 @pytest.mark.parametrize("name", ["payment-file", "bulks", "bulks-at-other-nodes"])
@@ -31,7 +29,7 @@ def test_overload_is_paced_and_refused_beside_a_light_member(tmp_path: Path, nam
     with run_member_devnet(tmp_path) as devnet, create_heavy_client() as client:
         usual = measure_light_member(devnet, 2, rate=LIGHT_RATE)
         assert not any(read_node_counters(client, devnet, "paced_transactions"))
-        with run_overload(devnet, name, SECONDS):
+        with run_overload(devnet, name, SECONDS) as light_count:
             loaded = measure_light_member(devnet, SECONDS, name, LIGHT_RATE)
         # A node counts a transaction as paced before it admits it, so the admissions are read first.
         admitted_counts = read_node_counters(client, devnet, "admitted_transactions")
@@ -39,7 +37,7 @@ def test_overload_is_paced_and_refused_beside_a_light_member(tmp_path: Path, nam
 
     _, entry_indexes = OVERLOADS[name]
     # Only the heavy flow's transactions remain. Probes are malformed: paced, but never admitted.
-    admitted_counts[0] -= usual.sent_count + loaded.sent_count + (MARKER_COUNT if name == "payment-file" else 0)
+    admitted_counts[0] -= usual.sent_count + loaded.sent_count + light_count
     paced_counts[entry_indexes[0]] -= loaded.accepted_probe_count * TRANSACTIONS_PER_PROBE
     # D3: the lookups of `pay` may outlast the 5 s for which the other nodes protect a remote flow.
     for index in [0] if name == "payment-file" else entry_indexes:

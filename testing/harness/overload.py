@@ -13,6 +13,7 @@ import httpx
 
 from api_node import encode_batch
 from devnet_process import find_program, run_devnet, run_process, wait_until
+from polling import SETUP_TIMEOUT_S
 from qledger.devnet import Devnet
 from qledger.transactions import CONTINUED
 
@@ -20,7 +21,9 @@ LIGHT_TOKEN, HEAVY_TOKEN = "1" * 32, "2" * 32
 ACCOUNT_COUNT = 100_000
 PROBE_COUNT = 32
 TRANSACTIONS_PER_PROBE = 4096
-FILE_ROW_COUNT = 1_000_000
+FILE_ROW_COUNT, FILE_SENDER_COUNT = 1_000_000, 1000
+# A light flow is a neighbour for one minute (D3), and `pay` can take longer to prepare its rows.
+LIGHT_RENEWAL_INTERVAL_S = 15
 BULK_ARGUMENTS = ["bench", "--rate=1200000", "--bulk=1000"]
 # The heavy member's command and entry nodes. The light member uses only node 0.
 OVERLOADS = {
@@ -72,22 +75,36 @@ def create_heavy_client() -> httpx.Client:
 
 
 @contextmanager
-def run_overload(devnet: Devnet, name: str, seconds: int) -> Iterator[None]:
+def run_overload(devnet: Devnet, name: str, seconds: int) -> Iterator[int]:
+    """Enters once the heavy flow has begun. Yields the number of light transactions that were sent until then."""
     arguments, node_indexes = OVERLOADS[name]
     if arguments == ["pay"]:
         path = devnet.directory / "payments.csv"
-        rows = (f"{1 + row // 1000},{2000 + row % 90_000},1\n" for row in range(FILE_ROW_COUNT))
+        rows = (
+            f"{1 + row * FILE_SENDER_COUNT // FILE_ROW_COUNT},{2000 + row % 90_000},1\n"
+            for row in range(FILE_ROW_COUNT)
+        )
         path.write_text("from,to,amount\n" + "".join(rows))
         options = [f"--batch-id={time.time_ns()}", f"--devnet={devnet.directory}", f"--token={HEAVY_TOKEN}"]
         command = [str(find_program("qledger")), "pay", str(path), f"--total={FILE_ROW_COUNT}", *options]
     else:
         command = build_command(devnet, HEAVY_TOKEN, node_indexes, *arguments, f"--seconds={seconds + 2}")
     with create_heavy_client() as client:
-        initial_count = count_admissions(client, devnet)
+        # `pay` first sends one marker for each sender, which is a light flow (D1).
+        initial_count, light_count = count_admissions(client, devnet), FILE_SENDER_COUNT * (arguments == ["pay"])
+        renewal_time = time.monotonic() + LIGHT_RENEWAL_INTERVAL_S
+
+        def has_begun() -> bool:
+            nonlocal light_count, renewal_time
+            if time.monotonic() > renewal_time:
+                light_count += measure_light_member(devnet, 1, rate=10).sent_count
+                renewal_time = time.monotonic() + LIGHT_RENEWAL_INTERVAL_S
+            return count_admissions(client, devnet) > initial_count + light_count
+
         # A real client has its own machine.
         with run_process("nice", *command):
-            wait_until(lambda: count_admissions(client, devnet) > initial_count)
-            yield
+            wait_until(has_begun, SETUP_TIMEOUT_S)
+            yield light_count
 
 
 def measure_light_member(
