@@ -1,0 +1,22 @@
+# Bug 710: One validator's forwards delay every other lane's transfers
+
+**Open.** A review noted that no flooding validator had run against real nodes. The first such run showed this.
+
+**How it showed.** Four validators, with `window_limit` 2^22 and forwards limited to the lane rate, which are the default's proportions. The 7% validator
+sends up to 80,000 transactions a second of an absent account, for 90 s. Single transfers are submitted to each other node in turn (measured).
+
+| The flood goes to | Result |
+|---|---|
+| Its own lane | 87 transfers settled, each within 2.0 s. At most 298 MiB per node, and a backlog of 487,424 (one run) |
+| Its own lane, and as forwards to all others | After about a minute, a transfer stayed `pending` for the test's 30 s (2 of 2 runs) |
+| The same, before the fix of bug 421 | At most 5.3 s, because blocks ignored their interval (one run) |
+
+**Cause** (by reading; the first row is its control). A validator may forward the lane rate, which is twice what blocks take once the burst pool is empty (C32).
+Each honest owner seals those forwards into its own lane, whose order is fixed. Its own clients' transfers then wait behind them.
+
+**Suggested fix.** Refuse forwards while the own lane's backlog exceeds its share of the next few blocks.
+
+**Test.** `testing/regressions/test_bug_710_validator_floods_lanes.py`, extended. The case with forwards is an expected failure.
+
+**Refuted: a paced request holds all admission capacity.** `admit_transactions` releases a paced request's reservations before it waits, since 622fb17.
+`light_member_overtakes_large_requests_and_their_excess_is_refused` sends paced requests that each equal the whole capacity.
