@@ -2,6 +2,7 @@
 //!
 //! The signer alone judges the statements (`crates/signer/src/recovery.rs`). Nothing here can make it sign.
 
+mod idle_rounds;
 mod relay;
 
 use std::collections::BTreeMap;
@@ -10,9 +11,10 @@ use qledger_quorum::is_supermajority;
 use qledger_signer::{RecoveryProof, Request, State, Status, is_recovery_ready};
 use qledger_types::{
     Hash, Height, Membership, Message, Phase, PublicKey, RecoveryAnswer, RecoveryStatement, Rejoin, Round, Signed,
-    ValidBlock, Vote,
+    SignerRecord, ValidBlock, Vote,
 };
 
+use self::idle_rounds::IdleRounds;
 use self::relay::QueryRelay;
 use crate::context::Context;
 use crate::outbox::Outbox;
@@ -42,8 +44,9 @@ pub(crate) struct Recovery {
     attempt: Attempt,
     /// The operator's latest `rejoin`.
     permit: Option<Signed<Rejoin>>,
-    /// Where the signer resumed, if only `permit` ended the recovery of an incomplete record.
-    permitted_slot: Option<(Height, Round)>,
+    /// The height at which only a permit ended the recovery of an incomplete record.
+    permitted_height: Option<Height>,
+    pub idle_rounds: IdleRounds,
     /// The finalized height at which the first recovery of this process ended.
     caught_up_height: Option<Height>,
     /// The finalized height at which an observer caught up with the validators that admit it.
@@ -119,9 +122,6 @@ impl Recovery {
             self.attempt = Attempt::default();
         }
         let Some(previous) = previous else { return };
-        if previous.state != State::Active && self.find_permitted_round(status.height).is_some() {
-            self.permitted_slot = Some((status.height, status.round));
-        }
         match (previous.state, status.state, status.foreign_vote_height) {
             (State::Recovering, State::Abstaining, _) => self.attempt.next_query_ms = 0,
             (State::Abstaining, State::Active, _)
@@ -243,19 +243,30 @@ impl Recovery {
         }
     }
 
-    /// C20: the round from which the signer may be signing slots of `height` a second time.
-    pub fn find_permitted_round(&self, height: Height) -> Option<Round> {
-        self.permitted_slot.filter(|slot| slot.0 == height).map(|(_, round)| round)
+    /// C20: whether the signer may be signing slots of `height` a second time.
+    pub fn is_permitted_height(&self, height: Height) -> bool {
+        self.permitted_height.is_some_and(|permitted| height <= permitted.saturating_add(1))
     }
 
     /// An earlier process rejoined `height` with a permit.
     pub fn restore_permitted_height(&mut self, height: Height) {
-        self.permitted_slot = self.permitted_slot.max(Some((height, self.status.map_or(0, |status| status.round))));
+        self.permitted_height = self.permitted_height.max(Some(height));
+    }
+
+    /// The record does not show whether its last recovery from an incomplete state needed a permit, so it is assumed.
+    /// Only such a recovery sets both heights this close together (G9, G10).
+    pub fn inspect_record(&mut self, record: &SignerRecord) {
+        if let Some(height) = record.skip_first_round_through.checked_sub(1)
+            && record.is_complete
+            && height <= record.abstain_through.saturating_add(1)
+        {
+            self.restore_permitted_height(height);
+        }
     }
 
     /// The permit, if the signer may be signing slots of its heights a second time.
     pub fn find_used_permit(&self) -> Option<&Signed<Rejoin>> {
-        self.permit.as_ref().filter(|permit| self.permitted_slot.is_some_and(|(height, _)| height >= permit.height))
+        self.permit.as_ref().filter(|permit| self.permitted_height >= Some(permit.height))
     }
 
     /// Reports the end of the first recovery. The signer's height may be ahead of the block log after a loss of blocks.
@@ -332,7 +343,7 @@ impl Recovery {
         if !status.has_complete_record
             && !is_recovery_ready(&status, membership, own, &RecoveryProof { permit: None, ..proof.clone() })
         {
-            self.permitted_slot = Some((status.height, status.round));
+            self.restore_permitted_height(status.height);
         }
         Some(Request::Recover(Box::new(proof)))
     }

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use qledger_consensus::Role;
 use qledger_mempool::{TARGET_BLOCK_TRANSACTIONS, allows_early_block};
-use qledger_signer::{Request, Status};
+use qledger_quorum::can_form_quorum;
+use qledger_signer::{Request, State, Status};
 use qledger_types::{Block, RoundCertificate};
 
 use super::Replica;
@@ -36,7 +37,10 @@ impl Replica {
         }
         let status = self.signer.poll_idle_status(&mut self.outbox, Purpose::Consensus);
         let role = status.and_then(|status| self.consensus.get_role(&self.context, &status, self.execution.can_vote()));
-        let role = role.map(|(id, role)| (id, if self.must_decline_turn(role) { Role::Skipping } else { role }));
+        let must_decline = self.must_decline_turn();
+        let role = role.map(|(id, role)| {
+            (id, if must_decline && matches!(role, Role::Voting { .. }) { Role::Skipping } else { role })
+        });
         if matches!(role, Some((_, Role::Voting { .. })))
             && self.consensus.must_propose(&self.context)
             && let Some(block) = self.select_block_to_propose()
@@ -59,17 +63,26 @@ impl Replica {
         )
     }
 
-    /// C20: an absent validator may hold a proposal of this slot from before a rejoin. The turn is taken only if no other
-    /// proposer's block had a supermajority's prevotes for a whole rotation, as when all validators have rejoined.
-    fn must_decline_turn(&self, role: Role) -> bool {
-        let Some(permitted_round) = self.recovery.find_permitted_round(self.context.get_height()) else { return false };
-        let votes = self.consensus.get_votes();
+    /// C20: an absent validator may hold a proposal of this slot from before a rejoin. The turn is taken only if a quorum
+    /// could vote for a whole rotation and no other proposer's block had a supermajority's prevotes, as when all have rejoined.
+    fn must_decline_turn(&mut self) -> bool {
+        let (context, votes) = (&self.context, self.consensus.get_votes());
+        if !self.recovery.is_permitted_height(context.get_height()) {
+            return false;
+        }
         let valid_round = votes.get_valid().map(|valid| valid.certificate.round);
         let prevoted_round = valid_round.max(votes.get_disputed().map(|disputed| disputed.round));
-        let idle_count = votes.get_round().saturating_sub(permitted_round.max(prevoted_round.unwrap_or(0)));
-        matches!(role, Role::Voting { .. })
-            && self.consensus.must_propose(&self.context)
-            && idle_count.saturating_sub(ROTATION_MARGIN_ROUND_COUNT) as usize <= self.context.peers.count_members()
+        let voters = Vec::from_iter(context.peers.list_validators().filter(|(_, _, peer)| !peer.cannot_vote));
+        // An unrecorded swap can complete a quorum that the membership does not show.
+        let has_swap = self.execution.get_vote_declaration(context).is_some()
+            || voters.iter().filter_map(|(_, _, peer)| peer.swap_state.as_ref()).any(|swap| swap.declaration.is_some());
+        let voter_ids = voters.iter().map(|(_, id, _)| *id).chain(context.validator);
+        let can_finalize = self.signer.get_status().is_some_and(|status| status.state == State::Active)
+            && (has_swap || can_form_quorum(context.get_membership(), voter_ids));
+        let slot = (context.get_height(), votes.get_round());
+        let idle_count = self.recovery.idle_rounds.count_rounds(slot, prevoted_round, can_finalize);
+        self.consensus.must_propose(context)
+            && idle_count.saturating_sub(ROTATION_MARGIN_ROUND_COUNT) as usize <= context.peers.count_members()
     }
 
     /// C7. Pending operations wait for the regular proposal, because they are checked against the finalized tip.

@@ -40,6 +40,7 @@ impl Replica {
     }
 
     fn restore_record(&mut self, record: Box<SignerRecord>) {
+        self.recovery.inspect_record(&record);
         let fork_height = self.context.settings.resolved_fork_height;
         if qledger_signer::has_abandoned_votes(&record, fork_height) {
             let request = Request::ForgetAbandonedVotes { fork_height };

@@ -172,3 +172,53 @@ fn test_bug_416_block_with_excused_double_votes_gets_no_prevote_for_its_value() 
     let choice = fixture.take_votes()[0].choice;
     assert!(!matches!(choice, Choice::Value(_)), "known issue 416");
 }
+
+/// Validator 0 has rejoined height 1 with a permit, and is in round 4.
+fn rejoin_with_permit() -> Fixture {
+    let mut fixture = Fixture::boot_validator(0, Options { record: Default::default(), ..Options::default() });
+    fixture.deliver_event(Event::Rejoin(sign_rejoin(0, 0, 1)));
+    [1, 2].into_iter().for_each(|id| fixture.deliver_answer(id, build_answer(0, 0)));
+    fixture.advance_time(1000);
+    fixture.enter_round(4);
+    [1, 2].into_iter().for_each(|id| fixture.deliver_answer(id, build_answer(0, 4)));
+    fixture
+}
+
+fn list_proposed_rounds(fixture: &mut Fixture, rounds: std::ops::RangeInclusive<u32>) -> Vec<u32> {
+    for round in rounds {
+        fixture.enter_round(round);
+        fixture.advance_time(300);
+    }
+    fixture.take_proposed_blocks().iter().map(|block| block.header.round).collect()
+}
+
+#[test]
+fn test_bug_867_rejoined_validator_declines_its_turns_at_the_next_height() {
+    let mut fixture = rejoin_with_permit();
+    fixture.fetch_block(build_empty_block(&fixture.tip, 0, 1));
+    [1, 2, 3]
+        .into_iter()
+        .for_each(|id| fixture.deliver_event(Event::PeerConnected(crate::fixture::get_validator_key(id))));
+    assert_eq!(list_proposed_rounds(&mut fixture, 1..=10), [10]);
+}
+
+#[test]
+fn test_bug_872_skipped_rounds_are_not_idle() {
+    assert_eq!(list_proposed_rounds(&mut rejoin_with_permit(), 59..=71), [71]);
+}
+
+#[test]
+fn test_bug_872_rounds_without_a_possible_quorum_are_not_idle() {
+    let mut fixture = rejoin_with_permit();
+    [2, 3].into_iter().for_each(|id| fixture.deliver_height_claim(id, 0));
+    assert!(list_proposed_rounds(&mut fixture, 5..=40).is_empty());
+}
+
+#[test]
+fn test_bug_872_rejoined_validator_declines_its_turns_after_a_restart() {
+    let mut fixture = rejoin_with_permit();
+    list_proposed_rounds(&mut fixture, 5..=6);
+    let mut fixture = Fixture::boot_validator(0, Options { record: fixture.record, ..Options::default() });
+    [1, 2, 3].into_iter().for_each(|id| fixture.deliver_answer(id, build_answer(0, 0)));
+    assert_eq!(list_proposed_rounds(&mut fixture, 10..=19), [19]);
+}
