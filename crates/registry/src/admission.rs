@@ -149,9 +149,12 @@ impl Readiness<'_> {
         } else {
             return Ok(());
         };
+        // Two attested implementations count for Q3 like any larger set, so an older third program is no cause.
+        let count_attested = |voter: Voter| voter.attested.list_members().take(2).count();
         let (count, names) = self.list_names(|id| {
-            find_support(id)
-                .is_none_or(|support| support.rule_version < version || support.supporting != support.running)
+            membership.get_active(id).map(|validator| (id, validator)).is_some_and(|entry| {
+                find_upgraded_voter(entry).map(count_attested) < Some(count_attested(get_current_voter(entry)))
+            })
         });
         Err(AdmissionError::UnsupportedRules { version, condition, count, names })
     }
@@ -194,6 +197,8 @@ mod tests {
         assert!(old_minority.contains("without operator") && old_minority.contains("validator-3"), "{old_minority}");
         let old_cross_check = check_executors([(&[0, 1], &[0]), second, third, fourth]).unwrap_err();
         assert!(old_cross_check.contains("validator-0"), "{old_cross_check}");
+        let unused_program = check_executors([(&[0, 1, 2], &[0, 1]), second, (&[2], &[]), fourth]).unwrap_err();
+        assert!(unused_program.ends_with(r#"["validator-2"]"#), "{unused_program}");
         let old_majority = check_executors([(&[0, 1], &[1]), second, third, fourth]).unwrap_err();
         assert!(old_majority.contains("no quorum;"), "{old_majority}");
     }

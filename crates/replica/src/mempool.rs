@@ -225,7 +225,7 @@ impl Mempool {
     /// C26: while one of the pending `operations` would clear the own lane, it accepts nothing, and seals its intake at once.
     pub fn inspect_operations<'a>(&mut self, context: &Context, mut operations: impl Iterator<Item = &'a Operation>) {
         self.sealer.has_pending_key_change = context.validator.is_some_and(|own| {
-            operations.any(|operation| match operation {
+            operations.any(|operation| match &*operation.strip_key_proof() {
                 Operation::Rotation(rotation) => rotation.validator == own && rotation.key != context.public_key,
                 Operation::Change(approved) => approved.change.action == ChangeAction::RemoveValidator(own),
                 _ => false,

@@ -286,8 +286,7 @@ impl Replica {
 
         let (context, outbox, round) = (&self.context, &mut self.outbox, self.consensus.get_round_view());
         self.evidence.advance_proposal_store(context, outbox, self.consensus.get_round());
-        let pending = Vec::from_iter(self.evidence.list_gossiped().map(Operation::strip_key_proof));
-        self.mempool.inspect_operations(context, pending.iter().map(AsRef::as_ref));
+        self.mempool.inspect_operations(context, self.evidence.list_gossiped());
         self.consensus.store_disputed(outbox);
         self.consensus.request_certificates(context, outbox);
         let next_prevote_round = self.consensus.get_round().saturating_add(self.consensus.has_prevoted(context).into());
