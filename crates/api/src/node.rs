@@ -20,6 +20,10 @@ pub trait NodeHandle: Send + Sync + 'static {
     fn get_status_age(&self) -> Duration;
     /// Whether any peer has admitted this node. Unlike the snapshot, it is known before the replica runs.
     fn has_peer(&self) -> bool;
+    /// Names the mesh protocol versions, if a validator or seed has another one than this node.
+    fn describe_version_mismatch(&self) -> Option<String> {
+        None
+    }
     /// `Some` while state sync runs.
     fn get_sync_progress(&self) -> Option<SyncProgress>;
     /// `None` until it exists. May become `None` or another Ledger (state sync).

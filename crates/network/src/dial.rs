@@ -45,6 +45,7 @@ pub(crate) async fn supervise_dialers(context: Context) {
         let targets: HashSet<_> = validators.chain(seeds).collect();
         let addresses: HashSet<_> = targets.iter().map(|target| target.address.as_str()).collect();
         shared.resolver.retain_names(|name| addresses.contains(name));
+        shared.peers.write().incompatible_versions.retain(|address, _| addresses.contains(address.as_str()));
         dialers.extract_if(|target, _| !targets.contains(target)).for_each(|(_, dialer)| dialer.abort());
         for target in targets {
             dialers
@@ -77,6 +78,7 @@ async fn maintain_session(context: Context, target: Target) {
         tokio::time::sleep(delay).await;
         let session = key.and_then(|key| shared.peers.read().sessions.get(&key).cloned());
         if let Some(session) = session {
+            shared.peers.write().incompatible_versions.remove(&target.address);
             session.finished.cancelled().await;
             let was_stable = session.start_time.elapsed() >= MIN_STABLE_SESSION;
             failure_count = if was_stable { 0 } else { failure_count.saturating_add(1) };
@@ -86,7 +88,14 @@ async fn maintain_session(context: Context, target: Target) {
         }
         let start_time = Instant::now();
         let mut cap = Duration::ZERO;
-        if let Err(error) = Box::pin(dial_control(&context, &target, &mut key)).await {
+        let result = Box::pin(dial_control(&context, &target, &mut key)).await;
+        match result {
+            Err(ConnectionError::Version(version)) => {
+                shared.peers.write().incompatible_versions.insert(target.address.clone(), version)
+            }
+            _ => shared.peers.write().incompatible_versions.remove(&target.address),
+        };
+        if let Err(error) = result {
             if matches!(error, ConnectionError::RefusedLocally(Refusal::SameKey)) {
                 return tracing::debug!(address = target.address, "ignoring a seed that has this node's key");
             }

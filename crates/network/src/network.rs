@@ -238,6 +238,11 @@ impl Network {
         statuses
     }
 
+    /// The wire version of each validator or seed that this node cannot connect to because of it.
+    pub fn list_incompatible_versions(&self) -> Vec<u16> {
+        self.0.peers.read().incompatible_versions.values().copied().collect()
+    }
+
     pub fn get_statistics(&self) -> Statistics {
         let counters = &self.0.counters;
         Statistics {

@@ -24,6 +24,8 @@ pub(crate) struct PeerTable {
     pub seed_keys: BTreeMap<String, PublicKey>,
     /// The key last seen at each validator address where it was not the registered one, as after a rotation.
     unexpected_keys: BTreeMap<String, PublicKey>,
+    /// The wire version of each validator or seed address whose latest dial failed on it.
+    pub incompatible_versions: BTreeMap<String, u16>,
     /// A closed session stays here until its last event is delivered, so that its successor can wait for it.
     pub sessions: HashMap<PublicKey, Arc<Session>>,
     pub last_session_number: u64,
@@ -39,6 +41,7 @@ impl PeerTable {
             observers: HashSet::new(),
             seed_keys: BTreeMap::new(),
             unexpected_keys: BTreeMap::new(),
+            incompatible_versions: BTreeMap::new(),
             sessions: HashMap::new(),
             last_session_number: 0,
         }

@@ -29,6 +29,17 @@ impl NodeHandle for Node {
         !self.network.get_peers().is_empty()
     }
 
+    fn describe_version_mismatch(&self) -> Option<String> {
+        let versions = self.network.list_incompatible_versions();
+        Some(format!(
+            "this node has mesh protocol version {}, and cannot connect to {} validators or seeds with another, such as \
+             {}. Every node must run a build with the same version",
+            qledger_network::WIRE_VERSION,
+            versions.len(),
+            versions.first()?
+        ))
+    }
+
     fn get_sync_progress(&self) -> Option<SyncProgress> {
         let progress = self.sync_progress.lock().as_ref()?.borrow().clone();
         let phase = match progress.phase {

@@ -72,6 +72,19 @@ impl Context {
         if assessment.is_some_and(|assessment| assessment.state == NodeState::Forked) {
             return Some(FORK_MESSAGE.into());
         }
+        // One validator's build is no problem of a node that finalizes blocks.
+        if assessment.is_none_or(|assessment| assessment.state != NodeState::Live)
+            && let Some(mismatch) = self.node.describe_version_mismatch()
+        {
+            return Some(match self.describe_own_problem(assessment) {
+                Some(problem) => format!("{mismatch}. Also, {problem}"),
+                None => mismatch,
+            });
+        }
+        self.describe_own_problem(assessment)
+    }
+
+    fn describe_own_problem(&self, assessment: Option<&Assessment>) -> Option<String> {
         if assessment.is_some_and(|assessment| assessment.is_isolated && assessment.has_no_peer) && self.node.has_peer()
         {
             return Some(UNSERVED_MESSAGE.into());
