@@ -19,6 +19,8 @@ pub enum VotingError {
     Diverged,
     #[error("its signer is recovering, and needs answers from more validators")]
     Recovering,
+    #[error("its signer has seen blocks that this node lacks. If no node has them, follow docs/halt-runbook.md")]
+    SignerAhead,
     #[error("it abstains, because its signing record is missing or old")]
     Abstaining,
     #[error("its executor has not started or is still importing the state")]
@@ -43,6 +45,7 @@ pub(crate) fn find_voting_error(replica: &Replica) -> Option<VotingError> {
         None => VotingError::SignerUnavailable,
         _ if signer.has_key_failure() => VotingError::KeyFailure,
         _ if execution.is_diverged() => VotingError::Diverged,
+        Some(status) if status.height > context.get_height() => VotingError::SignerAhead,
         Some(status) if status.state == State::Recovering => VotingError::Recovering,
         Some(status) if status.state == State::Abstaining => VotingError::Abstaining,
         _ if !execution.can_vote() && execution.has_primary_failed() => VotingError::ExecutorFailing,

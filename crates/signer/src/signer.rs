@@ -1,4 +1,4 @@
-//! The signing rules, G1 to G12 of `spec/signer.md`.
+//! The signing rules, G1 to G13 of `spec/signer.md`.
 
 use std::sync::Arc;
 
@@ -189,6 +189,8 @@ impl Signer {
             std::cmp::Ordering::Equal => used_round.saturating_add(self.open_slot.is_none().into()),
             std::cmp::Ordering::Greater => Round::MAX,
         };
+        let first_round =
+            first_round.max(self.record.find_abandoned_round(height).map_or(0, |round| round.saturating_add(1)));
         first_round.max((height <= self.record.skip_first_round_through).into())
     }
 
@@ -221,6 +223,7 @@ impl Signer {
                 self.membership = None;
             }
             self.record.lock.take_if(|lock| lock.certificate.height <= header.height);
+            self.record.abandoned_slots.retain(|(height, _)| *height > header.height);
             self.record.round_certificate = None;
             self.record.parent = Some(parent);
         }

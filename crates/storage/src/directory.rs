@@ -7,9 +7,10 @@ use std::sync::Arc;
 use qledger_files::{sync_parent, sync_path, write_atomically};
 use qledger_types::{DisputedBlock, Hash, Operation, SigningRecord, StoredProposal};
 
+use crate::block_log::BlockLog;
 use crate::error::{IoContext, Result, StorageError};
 use crate::files::{allow_missing, compute_checksum, list_paths, remove_file};
-use crate::monitor::Counters;
+use crate::monitor::{Counters, Monitor};
 use crate::record_file::RecordFile;
 
 /// The version of every format in `spec/storage.md`. The records of version 1 stay readable in place.
@@ -180,15 +181,20 @@ impl DataDirectory {
         }
     }
 
-    /// Removes the records from which the lost block at `height` would be proposed again.
+    /// Removes the records from which the lost block at `height`, or a later one, would be proposed again.
     pub fn abandon_block(&self, height: qledger_types::Height) -> Result<()> {
-        let (mut file, mut record) = crate::SignerFile::open(self)?;
-        let finalized_height = record.parent.as_ref().map_or(0, |parent| parent.header.height);
-        if finalized_height > height {
+        let monitor = Monitor::new(Arc::new(drop), Arc::clone(&self.counters));
+        let blocks = BlockLog::open(&self.path, self.chain_id, false, monitor)?;
+        // Pruning and state sync leave only later blocks.
+        let first_height = height.max(blocks.get_coverage().first_height.unwrap_or(0));
+        if blocks.read_block(first_height)?.is_some() {
             return Err(StorageError::InvalidInput(format!(
-                "the signer has seen block {finalized_height} finalized, expected at most {height}"
+                "{} holds finalized block {first_height}, so block {height} is not lost. Give the height after the one \
+                 that `status` shows, or start this node so that the others fetch its blocks",
+                self.path.display()
             )));
         }
+        let (mut file, mut record) = crate::SignerFile::open(self)?;
         record.abandon_height(height);
         file.write_record(&record)?;
         let path = self.path.join(DISPUTED_BLOCK_FILE);

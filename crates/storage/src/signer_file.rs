@@ -14,7 +14,7 @@ use crate::{DataDirectory, RecordFile};
 const FILE_NAME: &str = "signing";
 /// Precedes the version. A version 1 record starts with its height instead, which never has this value.
 const VERSION_MARKER: [u8; 8] = [0xFF; 8];
-const RECORD_VERSION: u32 = 3;
+const RECORD_VERSION: u32 = 4;
 /// The allowance for the time between reading the clock and writing the file.
 const WRITE_DELAY: Duration = Duration::from_secs(1);
 
@@ -115,8 +115,12 @@ fn decode_record(directory: &DataDirectory, bytes: &[u8]) -> Result<Option<(Opti
     let Some(mut content) = bytes.strip_prefix(&VERSION_MARKER) else {
         return Ok(borsh::from_slice::<SigningRecord>(bytes).ok().map(|record| (None, record.into())));
     };
+    let decode_current =
+        |bytes: &[u8]| borsh::from_slice(bytes).ok().map(|(identity, record)| (Some(identity), record));
     match u32::deserialize(&mut content) {
-        Ok(RECORD_VERSION) => Ok(borsh::from_slice(content).ok().map(|(identity, record)| (Some(identity), record))),
+        Ok(RECORD_VERSION) => Ok(decode_current(content)),
+        // It ends before `abandoned_slots`.
+        Ok(3) => Ok(decode_current(&[content, &encode(&SignerRecord::default().abandoned_slots)].concat())),
         Ok(2) => {
             Ok(FileIdentity::deserialize(&mut content).ok().map(Some).zip(SignerRecord::decode_version_2(content).ok()))
         }
@@ -133,6 +137,17 @@ mod tests {
     use qledger_types::{Hash, Proposal};
 
     use super::*;
+
+    #[test]
+    fn version_3_record_stays_complete() {
+        let root = tempfile::tempdir().unwrap();
+        let directory = DataDirectory::open(root.path(), Hash::ZERO).unwrap();
+        let (identity, absent) = (FileIdentity { inode: 1, birth_time_ns: None, max_change_time_ns: 2 }, None::<()>);
+        let fields = (absent, 0_u64, absent, (7_u64, 2_u32), absent, true, 0_u64, 0_u64, absent);
+        let (_, record) =
+            decode_record(&directory, &encode(&(VERSION_MARKER, 3_u32, identity, fields))).unwrap().unwrap();
+        assert_eq!(record, SignerRecord { used_slot: (7, 2), is_complete: true, ..SignerRecord::default() });
+    }
 
     #[test]
     fn version_2_record_closes_the_slot_of_its_early_proposal() {

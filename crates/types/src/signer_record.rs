@@ -30,22 +30,31 @@ pub struct SignerRecord {
     pub skip_first_round_through: Height,
     /// The operator's latest swap.
     pub declaration: Option<Signed<Declaration>>,
+    /// Later heights at which the key has signed on an abandoned branch, each with the last round that stays closed.
+    pub abandoned_slots: Vec<(Height, Round)>,
 }
 
 impl SignerRecord {
-    /// Removes the lock at `height`, and the finality of that height. The used slots stay closed.
+    /// Removes the lock and the finality of `height` and all later heights. The known used slots stay closed.
     pub fn abandon_height(&mut self, height: Height) {
         self.lock.take_if(|lock| lock.certificate.height >= height);
         if let Some(parent) = self.parent.take_if(|parent| parent.header.height >= height) {
             // The signer follows the chain from genesis again, and abstains until its peers have stated their rounds.
-            let (used_height, used_round) = self.used_slot;
+            self.abandoned_slots.extend([(parent.header.height, parent.certificate.round), self.used_slot]);
             *self = Self {
-                used_slot: (height, parent.certificate.round.max(if used_height == height { used_round } else { 0 })),
-                skip_first_round_through: self.skip_first_round_through.max(used_height),
+                used_slot: (height, self.find_abandoned_round(height).unwrap_or(0)),
+                skip_first_round_through: (self.skip_first_round_through.max(self.used_slot.0))
+                    .max(parent.header.height),
                 declaration: self.declaration.take(),
+                abandoned_slots: self.abandoned_slots.iter().copied().filter(|slot| slot.0 > height).collect(),
                 ..Self::default()
             };
         }
+    }
+
+    /// The last round of `height` that `abandoned_slots` closes.
+    pub fn find_abandoned_round(&self, height: Height) -> Option<Round> {
+        self.abandoned_slots.iter().filter(|slot| slot.0 == height).map(|(_, round)| *round).max()
     }
 
     /// Decodes a version 2 record, which could hold a proposal that was signed before its parent was final. Round 0 of
@@ -64,6 +73,7 @@ impl SignerRecord {
             abstain_through,
             skip_first_round_through: proposed_height.max(skipped_height),
             declaration,
+            abandoned_slots: Vec::new(),
         })
     }
 }

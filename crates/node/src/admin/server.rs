@@ -222,7 +222,10 @@ fn build_status(node: &Node) -> Result<AdminStatus> {
         implementation: status.implementation,
         is_abstaining: status.is_abstaining,
         is_signer_active: !status.is_abstaining
-            && !matches!(status.voting_error, Some(VotingError::SignerUnavailable | VotingError::Recovering)),
+            && !matches!(
+                status.voting_error,
+                Some(VotingError::SignerUnavailable | VotingError::Recovering | VotingError::SignerAhead)
+            ),
         executors: status.executors,
         programs: node.programs.list_programs(),
         connected_validators: status.connected_validators,

@@ -127,3 +127,17 @@ fn a_prevote_quorum_becomes_the_lock_only_if_a_responder_is_locked_at_its_height
         assert_eq!(fixture.get_status().lock.is_some(), is_adopted, "height {height}, lock round {lock_round:?}");
     }
 }
+
+/// A remote signer's directory holds no block, so `node abandon-block` cannot refuse a height that is one too low.
+#[test]
+fn test_bug_859_abandoning_the_parent_keeps_the_used_rounds_closed() {
+    let mut fixture = Fixture::start_active();
+    fixture.end_round(7, &PEERS).unwrap();
+    fixture.request_vote(qledger_types::Phase::Prevote, &fixture.build_valid(8, 1)).unwrap();
+    let parent = fixture.synced_record.parent.clone().unwrap();
+    fixture.synced_record.abandon_height(1);
+    fixture.restart_signer();
+    fixture.send_request(Request::EnterHeight { parent, membership: None }).unwrap();
+    fixture.recover_with(&PEERS, (2, 0));
+    assert_eq!((fixture.get_status().height, fixture.get_status().first_open_round), (2, 9));
+}
