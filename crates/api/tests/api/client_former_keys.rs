@@ -82,7 +82,8 @@ async fn bug_517_new_headers_do_not_evict_the_hash_chain() {
         client.get_header(height).await.unwrap();
     }
     let read_later_headers = async {
-        for height in (103..=4303).rev().cycle() {
+        // Headers that a cache of the highest 4,096 would lack.
+        for height in (103..=200).rev().cycle() {
             client.get_header(height).await.unwrap();
             tokio::task::yield_now().await;
         }
