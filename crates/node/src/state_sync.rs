@@ -73,7 +73,7 @@ pub async fn supervise_ledger(node: &Arc<Node>) -> Result<Infallible> {
             None => match fetch_or_recover(node, fetch_first_snapshot(node)).await? {
                 FetchOutcome::Fetched(snapshot) => {
                     let snapshot = snapshot?;
-                    confirm_stored_history(node, &snapshot, 0, None).await?;
+                    confirm_stored_history(node, &snapshot, None, None).await?;
                     install_snapshot(node, snapshot).await?
                 }
                 FetchOutcome::Recovered(ledger) => {
@@ -83,10 +83,10 @@ pub async fn supervise_ledger(node: &Arc<Node>) -> Result<Infallible> {
             },
         };
         while let Some(snapshot) = run_until_replaced(node, check_rule_version(&ledger)?, &starting_point).await? {
-            let height = ledger.get_height();
+            let tip = trust::get_tip_header(&ledger);
             // Frees the old state before the new one opens.
             drop(ledger);
-            confirm_stored_history(node, &snapshot, height, Some(&starting_point)).await?;
+            confirm_stored_history(node, &snapshot, tip, Some(&starting_point)).await?;
             ledger = install_snapshot(node, snapshot).await?;
         }
         opened = open_ledger(node).await?;

@@ -147,20 +147,27 @@ fn read_newest_header(node: &Node) -> Result<Option<Header>> {
     Ok(newest.map(|finalized| finalized.block.header.clone()))
 }
 
+/// `None` at the genesis.
+pub fn get_tip_header(ledger: &Ledger) -> Option<Header> {
+    ledger.get_head().certified.as_ref().map(|certified| certified.header.clone())
+}
+
 /// Returns once the stored blocks may stay below `snapshot`, to which no hash links them. Former keys may have signed
-/// them. No ledger may be open, and `ledger_height` is that of the last one.
+/// them. No ledger may be open, and `tip` is the result of [`get_tip_header`] for the last one.
 pub async fn confirm_stored_history(
     node: &Arc<Node>,
     snapshot: &Snapshot,
-    ledger_height: Height,
+    tip: Option<Header>,
     starting_point: Option<&StartingPoint>,
 ) -> Result<()> {
-    // An earlier state sync has confirmed a lower block, and the replay checks a higher one.
-    let is_unconfirmed = |header: &Header| {
-        (ledger_height..=snapshot.tip.height).contains(&header.height)
-            && !qledger_sync::is_signed_by_current_keys(header, &node.genesis, snapshot)
+    let Some(newest) = read_newest_header(node)? else { return Ok(()) };
+    // Blocks below the tip were confirmed only against it. The replay checks a block above the snapshot.
+    let is_newer = |header: &Header| {
+        header.height <= snapshot.tip.height && tip.as_ref().is_none_or(|tip| header.height > tip.height)
     };
-    let Some(header) = read_newest_header(node)?.filter(is_unconfirmed) else { return Ok(()) };
+    let header = Some(newest).filter(is_newer).or(tip);
+    let is_unconfirmed = |header: &Header| !qledger_sync::is_signed_by_current_keys(header, &node.genesis, snapshot);
+    let Some(header) = header.filter(is_unconfirmed) else { return Ok(()) };
     if starting_point.is_some_and(|start| start.is_empty && header.time_ms < start.time_ms) {
         tracing::info!(header.height, "deleting the blocks of former keys that peers supplied during the state sync");
         let node = Arc::clone(node);
@@ -234,7 +241,7 @@ async fn advance_ledger(
     if let Some(snapshot) = fetch_snapshot(node, peers.clone(), ledger.as_ref()).await? {
         let closed = ledger.clone();
         tokio::task::spawn_blocking(move || closed.iter().for_each(|ledger| ledger.flush_and_stop())).await?;
-        confirm_stored_history(node, &snapshot, ledger.map_or(0, |ledger| ledger.get_height()), None).await?;
+        confirm_stored_history(node, &snapshot, ledger.and_then(|ledger| get_tip_header(&ledger)), None).await?;
         return install_snapshot(node, snapshot).await.map(Some);
     }
     let Some(ledger) = ledger else { return Ok(None) };
