@@ -1,6 +1,6 @@
 # Bug 701: A node's memory grows after its windows are full, and stays high after a halt
 
-**Open.** The project's benchmarks showed the growth, and a model tester the halt, both with 40M accounts.
+**The steady growth is open.** The project's benchmarks showed the growth, and a model tester the halt, both with 40M accounts.
 
 **How it shows.** Four validators, 1M accounts, 10,000 transfers/s, a lifetime of 20 s and caches of 16 MiB. The figures are the median
 anonymous memory of the 62% node, in MiB (measured once each on 53675a7, on a loaded machine).
@@ -18,6 +18,6 @@ anonymous memory of the 62% node, in MiB (measured once each on 53675a7, on a lo
 after its own bursts. The steady growth was not traced. At this size it falls to 0.2 MiB a minute after 20 minutes, so it is mostly a transient.
 It was not measured again with 40M accounts.
 
-**Suggested fix.** Set both thresholds with `mallopt`, or trim after large blocks. Neither was timed.
+**Fix.** The node fixes the thresholds at 4 and 1 MiB, and trims every 30 s. The same halt then gave 75, 84 and 85 MiB (measured once). Thresholds of 128 KiB were not chosen, because every batch would need a mapping.
 
-**Test.** `testing/regressions/test_bug_701_memory_grows.py`, two extended expected failures.
+**Test.** `testing/regressions/test_bug_701_memory_grows.py`, two extended tests. That of the halt fails on 53675a7. The other is an expected failure, and was not run after the fix.

@@ -13,7 +13,6 @@ import httpx
 
 from api_node import encode_batch
 from devnet_process import find_program, run_devnet, run_process, wait_until
-from polling import SETUP_TIMEOUT_S
 from qledger.devnet import Devnet
 from qledger.transactions import CONTINUED
 
@@ -103,7 +102,8 @@ def run_overload(devnet: Devnet, name: str, seconds: int) -> Iterator[int]:
 
         # A real client has its own machine.
         with run_process("nice", *command):
-            wait_until(has_begun, SETUP_TIMEOUT_S)
+            wait_until(lambda: count_admissions(client, devnet) > initial_count)
+            wait_until(has_begun)
             yield light_count
 
 

@@ -51,7 +51,6 @@ def assert_no_growth(before_mib, after_mib):
 
 
 @pytest.mark.extended("takes 5 minutes and 4 GB")
-@mark_known_bug(701)
 def test_bug_701_memory_is_released_after_a_halt():
     with create_cluster() as cluster:
         start_network(cluster)

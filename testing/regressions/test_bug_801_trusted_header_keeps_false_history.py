@@ -12,12 +12,10 @@ from regression import check_regression
 OBSERVER = 4
 
 
-def check_false_history(has_trusted_header, loses_last_segment=False):
+def check_false_history(has_trusted_header):
     with Cluster(interval_ms=50) as cluster:
         cluster.configure_nodes({"storage.checkpoint_interval": 4, "storage.retain_heights": 128})
         add_observer(cluster, OBSERVER)
-        if loses_last_segment:
-            cluster.configure_nodes({"storage.checkpoint_interval": 1}, OBSERVER)
         cluster.start_network()
         cluster.wait_for_height(300, 0)
         for index in cluster.indexes:
@@ -31,14 +29,7 @@ def check_false_history(has_trusted_header, loses_last_segment=False):
         cluster.start_network()
         receipt = json.loads(cluster.run_command("transfer --from=1 --to=2 --amount=777 --json", machine="false"))
         cluster.wait_for_blocks(OBSERVER, 10)
-        if loses_last_segment:
-            # The last segment then holds a checkpoint's block, and not the transfer.
-            wait_for_value(
-                lambda: (height := cluster.get_height(OBSERVER)) > receipt["height"] + 64 and 24 <= height % 64 <= 40
-            )
         cluster.stop_processes(OBSERVER, *cluster.indexes)
-        if loses_last_segment:
-            max(cluster.get_data_directory(OBSERVER).glob("blocks/*.open")).unlink()
 
         cluster.configure_nodes({"key_path": "next.key", "data_dir": "data"})
         cluster.start_network()
@@ -59,10 +50,6 @@ def test_bug_801_trusted_header_excludes_a_stored_false_history():
 
 def test_bug_801_state_sync_without_trusted_header_excludes_a_stored_false_history():
     check_false_history(has_trusted_header=False)
-
-
-def test_bug_877_false_history_below_the_ledger_height_is_excluded():
-    check_false_history(has_trusted_header=True, loses_last_segment=True)
 
 
 def test_bug_801_joiner_starts_although_only_a_small_validator_has_the_blocks_of_former_keys():

@@ -1,11 +1,14 @@
 """A node that cannot connect to nodes of an earlier release must say why."""
 
+import pytest
+
 from cluster import Cluster
 from cluster_operations import get_earlier_program
 from devnet_process import find_program
 from polling import wait_for_value
 
 
+@pytest.mark.extended("needs d329190")
 def test_bug_860_status_names_the_protocol_mismatch():
     with Cluster(interval_ms=500, program=get_earlier_program()) as cluster:
         cluster.start_network()

@@ -7,7 +7,7 @@ import pytest
 from cluster import Cluster
 from cluster_operations import add_observer, rotate_validator_key
 from polling import poll_until, wait_for_value
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 OBSERVER = 4
 
@@ -25,7 +25,6 @@ def store_false_history(cluster):
 
 
 @pytest.mark.extended("needs idle cores, so that the observer stops within one segment")
-@mark_known_bug(877)
 def test_bug_877_state_sync_excludes_a_false_history_below_the_ledger_height():
     with Cluster(interval_ms=50) as cluster:
         cluster.configure_nodes({"storage.checkpoint_interval": 4, "storage.retain_heights": 128})

@@ -103,7 +103,11 @@ impl DataDirectory {
         }
         sync_path(path).map_write_error(path)?;
         // A parent that cannot be opened, as with mode 0711, is synced with its whole file system.
-        sync_parent(path).or_else(|_| sync_file_system(&lock)).map_write_error(path)?;
+        match sync_parent(path) {
+            Err(error) if error.kind() == std::io::ErrorKind::PermissionDenied => sync_file_system(&lock),
+            result => result,
+        }
+        .map_write_error(path)?;
         Ok(Arc::new(Self { path: path.into(), chain_id, counters, _lock: lock }))
     }
 

@@ -83,7 +83,7 @@ async fn bug_517_new_headers_do_not_evict_the_hash_chain() {
     }
     let read_later_headers = async {
         // Headers that a cache of the highest 4,096 would lack.
-        for height in (103..=200).rev().cycle() {
+        for height in (103..=200).rev().flat_map(|height| [height, height + 4100]).cycle() {
             client.get_header(height).await.unwrap();
             tokio::task::yield_now().await;
         }

@@ -632,3 +632,18 @@ fn test_bug_868_retry_keeps_the_occurrence_of_a_label() {
     b.assert_pay(LARGE_ROW, "", 0, "1 settled;");
     assert_eq!(a.read_statuses(), ["bonus=rejected", "salary=settled"]);
 }
+
+#[test]
+fn test_bug_881_cancel_and_rebuilt_journal_record_an_added_row() {
+    for is_rebuilt in [false, true] {
+        let workspace = Workspace::create();
+        let (devnet, [a, b, c]) = (workspace.start_devnet(), create_machines(&workspace));
+        pay_as_earlier_release(&workspace, &devnet, &[(1, 8, 10, 0)], &[(2, 7, LARGE_AMOUNT, 0)]);
+        b.assert_pay("1,8,10,", "", 0, "1 settled;");
+        c.assert_pay("1,8,10,", "", 0, "1 settled;");
+        let (machine, option) = if is_rebuilt { (c, "") } else { (a, "--cancel") };
+        machine.assert_pay("1,8,10, 2,7,1500000000,", option, 1, "1 settled, 1 rejected;");
+        b.assert_pay("1,8,10, 3,7,700,", "", 3, "another copy of the file has added");
+        workspace.assert_received(7, 0);
+    }
+}

@@ -24,9 +24,9 @@ fn refuses_another_chain_or_version_and_repairs_one_damaged_copy() {
     assert_eq!(fs::read(&path).unwrap(), original);
 
     let mut fields = original[..44].to_vec();
-    fields[8] = 3;
+    fields[8] = 4;
     fs::write(&path, [fields.as_slice(), &crc32fast::hash(&fields).to_le_bytes()].concat()).unwrap();
-    assert!(open_directory(Hash::ZERO).unwrap_err().to_string().contains("format version is 3, expected 1 to 2"));
+    assert!(open_directory(Hash::ZERO).unwrap_err().to_string().contains("format version is 4, expected 1 to 3"));
     fs::remove_file(&path).unwrap();
     assert!(matches!(open_directory(Hash::ZERO), Err(StorageError::Format { .. })));
 }

@@ -80,6 +80,8 @@ pub struct Journal {
     file_deadlines: BTreeSet<u64>,
     /// The number of attempts before the registration, which are those of the first file.
     first_attempt_count: usize,
+    /// The number of attempts before the latest `FileVersion`. The ledger has a version with each one's row.
+    versioned_attempt_count: usize,
 }
 
 /// Whether a run may have sent a transaction from the journal at `path`. True for an unreadable, damaged or locked file.
@@ -105,6 +107,7 @@ impl Journal {
             marked_senders,
             file_deadlines,
             first_attempt_count,
+            versioned_attempt_count: 0,
         }
     }
 
@@ -189,7 +192,10 @@ impl Journal {
                     self.attempts.get_mut(index).with_context(|| format!("no attempt {index}"))?.label = Some(label);
                 }
             }
-            Entry::FileVersion(deadline_ms) => _ = self.file_deadlines.insert(deadline_ms),
+            Entry::FileVersion(deadline_ms) => {
+                self.file_deadlines.insert(deadline_ms);
+                self.versioned_attempt_count = self.attempts.len();
+            }
         }
         Ok(())
     }
@@ -245,8 +251,8 @@ impl Journal {
         self.file_deadlines.contains(&deadline_ms)
     }
 
-    pub fn has_any_file_version(&self) -> bool {
-        !self.file_deadlines.is_empty()
+    pub fn get_versioned_attempts(&self) -> &[Attempt] {
+        &self.attempts[..self.versioned_attempt_count.max(self.first_attempt_count)]
     }
 
     pub fn get_first_attempts(&self) -> &[Attempt] {

@@ -37,7 +37,7 @@ impl Sender {
     /// Two copies can sign one order for different labels. Consensus admits the pairing marker of only one of them.
     pub async fn label_pending_orders(&self, keys: &SenderKeys) -> Result<()> {
         let (groups, mut owned_indexes) = (self.list_groups_with_distinct_labels(), HashSet::new());
-        if !self.arguments.cancel && self.stop_reason.get().is_none() {
+        if !groups.is_empty() && !self.arguments.cancel && self.stop_reason.get().is_none() {
             let (indexes, markers) = self.build_pairing_markers(&groups).await?;
             let outcomes = self.client.send_payments(&markers, &|from| keys.get_key(from)).await;
             for (index, outcome) in indexes.into_iter().zip(outcomes) {

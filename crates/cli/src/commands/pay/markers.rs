@@ -14,7 +14,8 @@ use crate::sending::SenderKeys;
 
 const VERSIONS_PER_LOOKUP: u32 = 8;
 const OTHER_VERSION_MESSAGE: &str = "another copy of the file has added or corrected rows that this journal lacks, and may \
-     have paid them. Run that version of the file here first, and then edit it";
+     have paid them. Run that version of the file here first, and then edit it. If an earlier release has paid \
+     different rows on each machine, run a file with all of them on the other machine";
 
 impl Sender {
     /// Also returns whether the journal has bodies of version 1.

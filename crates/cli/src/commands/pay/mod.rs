@@ -187,9 +187,12 @@ fn report_results(sender: &Sender, path: &Path, are_rejections_confirmed: bool) 
     if counts.contains_key(&Status::Unknown) {
         sender.stop_reason.get().iter().for_each(|reason| print_progress!("{reason}"));
         let is_finished = are_rejections_confirmed && sender.stop_reason.get().is_none();
-        match sender.pair_rows()?.uncertain_groups.pop_first().filter(|_| is_finished) {
-            Some((group_id, uncertainty)) => print_progress!("{}", uncertainty.describe_group(group_id)),
-            None => print_progress!("Run the same command again to finish. It pays nobody twice."),
+        let uncertain_groups = if is_finished { sender.pair_rows()?.uncertain_groups } else { BTreeMap::new() };
+        for (group_id, uncertainty) in &uncertain_groups {
+            print_progress!("{}", uncertainty.describe_group(*group_id));
+        }
+        if uncertain_groups.is_empty() {
+            print_progress!("Run the same command again to finish. It pays nobody twice.");
         }
         return Ok(UNKNOWN_OUTCOME_STATUS.into());
     }

@@ -151,7 +151,9 @@ impl Sender {
     /// Records on this machine that the file is a version of the batch. The journal must hold all its rows.
     pub fn save_file_version(&self) -> Result<()> {
         self.build_sender_record()?.save_senders()?;
-        self.save_labels(|_, _| false)?;
+        if self.journal.lock().get_attempts().iter().any(|attempt| attempt.resolution.is_some()) {
+            self.save_labels(|_, _| false)?;
+        }
         let deadline_ms = compute_file_deadline(&self.rows);
         if !self.journal.lock().has_file_version(deadline_ms) {
             self.append_entry(Entry::FileVersion(deadline_ms))?;

@@ -70,9 +70,10 @@ impl Sender {
         let keys = Arc::new(mark_unknown(keys)?);
 
         let adds_rows = candidates.iter().any(|(_, index)| index.is_none());
-        let pays_added_row = self.has_added_row(orders.iter().map(|order| order.row));
-        let needs_version = !self.arguments.cancel && (pays_added_row || self.has_unrecorded_version());
-        if (adds_rows || needs_version) && !self.journal.lock().get_attempts().is_empty() {
+        let pays_added_row = !self.arguments.cancel && self.has_added_row(orders.iter().map(|order| order.row));
+        let lacks_version = self.has_unrecorded_version()
+            && self.find_next_version(&registration, LookupPurpose::SignKnownBatch).await?.is_some();
+        if (adds_rows || pays_added_row || lacks_version) && !self.journal.lock().get_attempts().is_empty() {
             self.check_removed_rows()?;
             match stored {
                 Some(_) => self.record_file_version(&registration).await?,
@@ -85,9 +86,7 @@ impl Sender {
             self.append_entry(Entry::Registration(registration.clone()))?;
         }
         self.send_markers(&registration, unmarked_senders, &markers, &keys).await?;
-        if adds_rows || needs_version || !self.has_unrecorded_version() {
-            self.save_file_version()?;
-        }
+        self.save_file_version()?;
         self.label_pending_orders(&keys).await?;
         loop {
             let is_cancel = |&(index, _): &(usize, Order)| {
@@ -130,10 +129,10 @@ impl Sender {
         self.save_labels(|_, _| false)
     }
 
-    /// Whether an earlier release has added a row of this file, which the ledger then has no version for.
+    /// Whether an earlier release may have added a row of this file, which the ledger then has no version for.
     pub fn has_unrecorded_version(&self) -> bool {
-        let has_any_version = self.journal.lock().has_any_file_version();
-        !has_any_version && self.has_added_row(self.rows.iter().copied())
+        let rows: HashSet<_> = self.journal.lock().get_versioned_attempts().iter().map(Attempt::get_row).collect();
+        !rows.is_empty() && self.rows.iter().any(|row| !rows.contains(row))
     }
 
     /// Whether the first file lacks one of `rows`. If an earlier release added that row, a correction has not closed it.
@@ -207,7 +206,8 @@ impl Sender {
             return Ok(candidates);
         }
         self.fetch_other_versions().await?;
-        let uncertain_groups = self.pair_rows()?.uncertain_groups;
+        let has_retry = candidates.iter().any(|(_, index)| index.is_some());
+        let uncertain_groups = if has_retry { self.pair_rows()?.uncertain_groups } else { Default::default() };
         candidates.retain(|(order, index)| {
             let is_allowed = self.arguments.cancel || !uncertain_groups.contains_key(&order.row.get_group_id());
             index.is_none_or(|index| is_allowed && !self.other_versions.lock().closed_indexes.contains(&index))

@@ -36,16 +36,15 @@ impl Sender {
         Ok(())
     }
 
-    /// Fails if a sender without a marker has paid a row of this batch. Before rule version 3, which requires the
-    /// current release, only the 16 lowest senders of a file may have sent one.
+    /// Fails if a sender without a marker has paid a row of this batch. Earlier releases mark only the 16 lowest
+    /// senders of a file. They run on any chain whose genesis has a rule version below 3.
     pub async fn check_unmarked_senders(&self) -> Result<()> {
         let window = self.client.get_window()?;
         let after_height = self.get_bound().await?.unwrap_or(0).max(window.upgrade_height);
-        let last_height = if window.rule_version < 3 { window.height } else { window.last_unprotected_height };
-        if after_height >= last_height {
+        if after_height >= window.height || (window.rule_version >= 3 && window.last_unprotected_height == 0) {
             return Ok(());
         }
-        let row = self.find_unknown_row(after_height, last_height).await;
+        let row = self.find_unknown_row(after_height, window.height).await;
         let row = row.context("cannot verify that no earlier release has used this batch id; give its --created-at")?;
         if let Some(RowId { from, to, amount, .. }) = row {
             bail!(

@@ -1,0 +1,11 @@
+# Bug 880: 04284e4 leaves senders unmarked under rule version 3 too
+
+A model tester found it in the fix of bug 833. An extract's edited row was paid again.
+
+**Cause.** The search ended at the upgrade, but `pay` of 04284e4 keeps working on an upgraded chain.
+
+**Fix.** It runs to the current height, unless the genesis has rule version 3.
+
+**Test.** `test_bug_880_*` in the file of bug 833. It fails on 8074141.
+
+**Cost.** As for bug 833.
