@@ -33,3 +33,11 @@ def test_bug_811_alert_fires_for_a_damaged_signing_record():
         has_alert = has_alert_after_start(cluster, monitor)
         with check_regression():
             assert has_alert
+
+
+def test_bug_811_alert_fires_for_a_damaged_disputed_block():
+    with Cluster(interval_ms=500) as cluster:
+        cluster.start_network()
+        cluster.stop_processes(3)
+        (cluster.get_data_directory(3) / "disputed-block").write_bytes(bytes(8192))
+        assert has_alert_after_start(cluster, AlertMonitor(cluster))

@@ -5,7 +5,6 @@ import pytest
 from cluster import Cluster
 from polling import wait_for_value
 from process_faults import build_fixed_clock_environment
-from regression import check_regression, mark_known_bug
 
 JOINER = 4
 
@@ -27,19 +26,20 @@ def prepare_joiner(cluster):
         (cluster.get_node_directory(index) / "observers.txt").write_text(f"joiner {joiner_key}\n")
 
 
-@mark_known_bug(876)
-@pytest.mark.parametrize("fault", ["clock", "executor"])
+@pytest.mark.parametrize("fault", ["fast_clock", "slow_clock", "executor", "other_executor"])
 def test_bug_876_addition_of_a_joiner_that_cannot_vote_halts_no_chain(fault):
     with Cluster(interval_ms=500) as cluster:
         cluster.start_network()
         prepare_joiner(cluster)
-        if fault == "executor":
-            cluster.configure_nodes({"executors.paged.path": "/bin/false"}, JOINER)
-        cluster.start_nodes(JOINER, environment=build_fixed_clock_environment("+60s") if fault == "clock" else {})
+        if implementation := {"executor": "paged", "other_executor": "tree"}.get(fault):
+            cluster.configure_nodes({f"executors.{implementation}.path": "/bin/false"}, JOINER)
+        offset = {"fast_clock": "+60s", "slow_clock": "-60s"}.get(fault)
+        cluster.start_nodes(JOINER, environment=build_fixed_clock_environment(offset) if offset else {})
         wait_for_value(lambda: cluster.get_status(JOINER, "state") == "live")
         cluster.wait_for_blocks(JOINER, 14)
         cluster.stop_processes(3)
         cluster.wait_for_blocks(JOINER, 4)
-        cluster.submit_change("membership propose add entry.json")
-        with check_regression():
-            assert cluster.poll_for_blocks(0, 5, 30)
+        result = cluster.submit_change("membership propose add entry.json")
+        assert (result.returncode == 0) == (fault == "other_executor")
+        assert ("would halt the chain" in result.stderr) == (fault != "other_executor")
+        assert cluster.poll_for_blocks(0, 5, 30)

@@ -9,7 +9,6 @@ import pytest
 from cluster import Cluster
 from cluster_operations import list_evidence, rejoin_until_progress
 from polling import wait_for_value
-from regression import check_regression, mark_known_bug
 
 KEPT = (0, 1, 2)
 # Validator 3 does not always have the same slot on both branches.
@@ -58,7 +57,6 @@ def build_fork_with_pending_proposal(cluster):
 
 
 @pytest.mark.extended("takes up to eight minutes")
-@mark_known_bug(878)
 def test_bug_878_fork_procedure_convicts_no_correct_validator():
     for _ in range(ATTEMPT_COUNT):
         with Cluster(interval_ms=100) as cluster:
@@ -72,5 +70,4 @@ def test_bug_878_fork_procedure_convicts_no_correct_validator():
             shutil.rmtree(cluster.get_data_directory(3))
             cluster.start_nodes(*cluster.indexes)
             cluster.wait_for_height(abandoned_height + 10, 3)
-            with check_regression():
-                assert 3 not in [offender for offender, _, _ in list_evidence(cluster, 0)]
+            assert 3 not in [offender for offender, _, _ in list_evidence(cluster, 0)]

@@ -1,4 +1,4 @@
-//! Finds the rule version of each executor program that a cross-check or a swap would have to start.
+//! Finds the rule version of each executor program that a cross-check, a swap or an observer's addition would have to start.
 
 use std::collections::BTreeMap;
 use std::sync::Weak;
@@ -54,7 +54,15 @@ fn check_idle_programs(node: &Node, status: &ReplicaStatus, mut results: CheckRe
         {
             let retry_delay = previous.map_or(POLL_INTERVAL, |result| MAX_RETRY_DELAY.min(result.retry_delay * 2));
             let rule_version = check_program(&identity.program, &node.chain_id, &status.membership, name)
-                .inspect_err(|error| tracing::warn!(implementation = name, %error, "no cross-check or swap can use this program"))
+                .inspect_err(|error| match status.validator {
+                    Some(_) => {
+                        tracing::warn!(implementation = name, %error, "no cross-check or swap can use this program")
+                    }
+                    // An observer that never joins needs no program.
+                    None => {
+                        tracing::info!(implementation = name, %error, "this observer cannot join with this program")
+                    }
+                })
                 .ok();
             results.insert(
                 implementation,
@@ -77,7 +85,7 @@ pub async fn watch_programs(weak_node: Weak<Node>) {
     loop {
         tokio::time::sleep(POLL_INTERVAL).await;
         let Some(node) = weak_node.upgrade() else { return };
-        let Some(status) = node.get_status().filter(|status| status.implementation.is_some()) else { continue };
+        let Some(status) = node.get_status() else { continue };
         let check = move || check_idle_programs(&node, &status, results);
         results = tokio::task::spawn_blocking(check).await.unwrap_or_default();
     }

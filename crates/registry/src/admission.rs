@@ -25,7 +25,8 @@ pub enum AdmissionError {
     ForeignAccount { account: AccountId, member: MemberId },
     #[error(
         "the change would halt the chain: the ready validators would form no quorum ({}). A joining node is ready once \
-         it has caught up as an observer of this node. {count} are disconnected, behind or not voting, among them {names:?}{}",
+         it has caught up as an observer of this node, has a correct clock, and can start its executor. {count} are \
+         disconnected, behind or not voting, among them {names:?}{}",
         failed_clauses.join(", "),
         if *has_standing_swap { ". A standing swap is active, whose votes need three other implementations" } else { "" }
     )]
@@ -72,7 +73,11 @@ pub fn check_readiness(
     ready_nodes: &[ReadyNode],
 ) -> Result<(), AdmissionError> {
     let next = preview_change(membership, 0, action)?;
-    let nodes = ready_nodes.iter().filter_map(|node| Some((next.find_by_key(&node.key)?, node))).collect();
+    let nodes = ready_nodes.iter().filter_map(|node| {
+        let id = next.find_by_key(&node.key)?;
+        (!node.unusable.contains(next.get_active(id)?.implementation)).then_some((id, node))
+    });
+    let nodes = nodes.collect();
     let readiness = Readiness { membership: &next, nodes };
     if next.get_rule_version() > membership.get_rule_version() {
         readiness.check_rule_support()
@@ -172,7 +177,12 @@ mod tests {
     }
 
     fn build_node(id: ValidatorId) -> ReadyNode {
-        ReadyNode { key: derive_validator_key(id).get_public_key(), declaration: None, rule_support: None }
+        ReadyNode {
+            key: derive_validator_key(id).get_public_key(),
+            declaration: None,
+            rule_support: None,
+            unusable: Default::default(),
+        }
     }
 
     /// Each validator's running executors, and those of them that implement the newest rules.

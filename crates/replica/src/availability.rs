@@ -1,7 +1,7 @@
 //! Why this validator cannot vote, and which others cannot. Only reports and the admission of changes use either.
 
 use qledger_signer::State;
-use qledger_types::{ReadyNode, ValidatorId};
+use qledger_types::{ImplementationSet, ReadyNode, ValidatorId};
 
 use crate::Replica;
 
@@ -58,11 +58,22 @@ pub(crate) fn find_voting_error(replica: &Replica) -> Option<VotingError> {
 }
 
 /// What this node claims in its status messages. A closed round ends without any repair, so it does not count.
-/// An observer claims that its signer would not abstain after an addition of its key.
+/// An observer claims that its signer and its clock would let it vote after an addition of its key.
 pub(crate) fn can_vote(replica: &Replica) -> bool {
     match replica.context.validator {
         Some(_) => matches!(find_voting_error(replica), None | Some(VotingError::ClosedRound)),
-        None => replica.signer.get_status().is_some_and(|status| status.has_complete_record),
+        None => {
+            replica.signer.get_status().is_some_and(|status| status.has_complete_record)
+                && !replica.clock_check.is_clock_wrong(replica.context.now)
+        }
+    }
+}
+
+/// An observer does not know which implementation an addition would assign to it.
+pub(crate) fn list_observer_unusable(replica: &Replica) -> ImplementationSet {
+    match replica.context.validator {
+        Some(_) => ImplementationSet::default(),
+        None => replica.execution.list_unusable(&replica.context),
     }
 }
 
@@ -96,7 +107,14 @@ pub(crate) fn list_ready_nodes(replica: &Replica, silent_validators: &[Validator
             }
         };
         let declaration = swap_state.and_then(|state| state.declaration);
-        is_ready.then(|| ReadyNode { key: *key, declaration, rule_support: upgrades.get_support(context, key) })
+        let unusable =
+            context.peers.get_peer(key).map_or_else(|| list_observer_unusable(replica), |peer| peer.observer_unusable);
+        is_ready.then(|| ReadyNode {
+            key: *key,
+            declaration,
+            rule_support: upgrades.get_support(context, key),
+            unusable,
+        })
     });
     nodes.collect()
 }

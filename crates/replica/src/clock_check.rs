@@ -1,9 +1,12 @@
-//! Whether C8 would let this node prevote the blocks that the others finalize. Only reports use it.
+//! Whether C8 would let this node prevote the blocks that the others finalize. Only reports and the admission of changes use it.
 
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 
+use qledger_types::FinalizedBlock;
+
 use crate::Now;
+use crate::context::Context;
 
 const MIN_SAMPLE_COUNT: usize = 4;
 const MAX_SAMPLE_COUNT: usize = 10;
@@ -25,6 +28,20 @@ impl ClockCheck {
         let accepted_count = self.0.iter().filter(|offsets_ms| offsets_ms.contains(&offset_ms)).count();
         self.0.len() >= MIN_SAMPLE_COUNT && accepted_count.saturating_mul(3) < self.0.len()
     }
+}
+
+/// The sample of an observer, which receives no proposals. `None` unless `finalized` is the newest block and was built
+/// in its last round. It allows the widest limit of C8, because the block arrives only after its finality.
+pub(crate) fn estimate_accepted_offsets_ms(
+    context: &Context,
+    finalized: &FinalizedBlock,
+) -> Option<RangeInclusive<i128>> {
+    let header = &finalized.block.header;
+    let max_height = context.peers.list_validators().map(|(_, _, peer)| peer.finalized_height).max()?;
+    let offset_ms = i128::from(header.time_ms).saturating_sub(context.now.monotonic_ms.into());
+    let tolerance_ms = context.settings.clock_tolerance_ms.into();
+    (max_height <= header.height && header.round == finalized.certificate.round)
+        .then(|| offset_ms.saturating_sub(tolerance_ms)..=offset_ms.saturating_add(tolerance_ms))
 }
 
 #[cfg(test)]

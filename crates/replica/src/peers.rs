@@ -20,6 +20,8 @@ pub(crate) struct Peer {
     pub has_sent_message: bool,
     /// From its last status, unchecked.
     pub swap_state: Option<qledger_types::SwapState>,
+    /// From its last status, unchecked.
+    pub observer_unusable: qledger_types::ImplementationSet,
     /// The height of its last `ProposerReady`.
     pub proposer_ready_height: Height,
     /// Its last status denied `can_vote`.

@@ -58,8 +58,8 @@ pub struct Replica {
     round_trips: RoundTrips,
     /// A round has started since the deferred messages were last handled.
     has_new_round: bool,
-    /// The values of `is_diverged`, `can_vote` and `swap_state` in the last `PeerStatus` broadcast.
-    announced_health: (bool, bool, Option<SwapState>),
+    /// The values of `is_diverged`, `can_vote`, `swap_state` and `observer_unusable` in the last `PeerStatus` broadcast.
+    announced_health: (bool, bool, Option<SwapState>, qledger_types::ImplementationSet),
     /// The earliest time at which a lag prompts the next status broadcast.
     next_lag_status_ms: u64,
 }
@@ -104,13 +104,13 @@ impl Replica {
             budgets,
             round_trips: RoundTrips::default(),
             has_new_round: false,
-            announced_health: (false, false, None),
+            announced_health: Default::default(),
             clock_check: ClockCheck::default(),
             next_lag_status_ms: 0,
             context,
             outbox,
         };
-        replica.evidence.restore_proposals(boot.proposals);
+        replica.evidence.restore_proposals(&replica.context, boot.proposals);
         replica.adopt_membership();
         replica.start_height();
         let effects = replica.step(now, Event::Tick);
@@ -295,7 +295,12 @@ impl Replica {
         self.upgrades.announce_support(context, outbox, self.execution.get_rule_support(context));
         self.diagnoses.announce_own(context, outbox, self.execution.build_diagnosis(context.get_height()));
         let is_stalled = self.consensus.repeat_messages(context, outbox);
-        let health = (self.execution.is_diverged(), crate::availability::can_vote(self), self.build_swap_state());
+        let health = (
+            self.execution.is_diverged(),
+            crate::availability::can_vote(self),
+            self.build_swap_state(),
+            crate::availability::list_observer_unusable(self),
+        );
         let previous_health = std::mem::replace(&mut self.announced_health, health);
         if previous_health != health || has_idle_lane || is_stalled {
             self.outbox.broadcast_message(self.build_status_message());

@@ -89,6 +89,7 @@ impl Fixture {
             is_diverged: false,
             can_vote: false,
             swap_state: None,
+            observer_unusable: Default::default(),
         };
         let select_height = |effect| match effect {
             Effect::FetchBlock { peer: asked, height } if asked == peer => Some(height),

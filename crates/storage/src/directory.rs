@@ -207,7 +207,12 @@ impl DataDirectory {
     }
 
     pub fn open_disputed_block(&self) -> Result<(RecordFile<DisputedBlock>, Option<DisputedBlock>)> {
-        RecordFile::open(self.path.join(DISPUTED_BLOCK_FILE))
+        let path = self.path.join(DISPUTED_BLOCK_FILE);
+        let (file, block) = RecordFile::open(path.clone())?;
+        if block.is_none() && path.exists() {
+            self.report_damage(&format_args!("{} is damaged; its block is dropped", path.display()));
+        }
+        Ok((file, block))
     }
 }
 

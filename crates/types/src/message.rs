@@ -32,6 +32,8 @@ pub struct PeerStatus {
     pub can_vote: bool,
     /// `None` if it would be empty.
     pub swap_state: Option<crate::SwapState>,
+    /// [`crate::SwapState::unusable`] of an observer, which has no `swap_state`. Empty from a validator.
+    pub observer_unusable: crate::ImplementationSet,
 }
 
 /// The head of one lane as the sender holds it. It is small, because a proposer may receive one per lane and validator.

@@ -108,6 +108,10 @@ pub struct ReadyNode {
     pub declaration: Option<crate::Declaration>,
     /// Announced only while the chain runs older rules.
     pub rule_support: Option<RuleSupport>,
+    /// The implementations that an observer could not vote with, because their program does not start or lacks the
+    /// chain's rule version. Empty for a validator.
+    #[serde(default)]
+    pub unusable: ImplementationSet,
 }
 
 impl Rules {

@@ -144,6 +144,7 @@ fn list_status_messages() -> Vec<Message> {
                 contradicted: ImplementationSet(2),
                 unusable: ImplementationSet(4),
             }),
+            observer_unusable: ImplementationSet(8),
         }),
         Message::ResendRequest,
         Message::Rejoin(sign_content(qledger_types::Rejoin { validator: VALIDATOR, height: HEIGHT })),

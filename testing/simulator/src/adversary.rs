@@ -120,6 +120,7 @@ impl World {
             is_diverged: false,
             can_vote: false,
             swap_state: None,
+            observer_unusable: Default::default(),
         };
         let mut messages = vec![Rc::new(Message::Status(status))];
         for round in first_round..=first_round + (FLOOD_VOTE_COUNT - 1) {

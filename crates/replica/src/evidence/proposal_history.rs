@@ -98,8 +98,14 @@ impl EvidencePool {
         self.proposal_history.insert_proposal(proposal, context.public_key);
     }
 
-    pub fn restore_proposals(&mut self, proposals: Vec<StoredProposal>) {
+    /// Drops the proposals that may belong to an abandoned branch. Their proposers have lost their signing records, and
+    /// may sign those slots again. An early proposal is two heights above its branch's tip.
+    pub fn restore_proposals(&mut self, context: &Context, proposals: Vec<StoredProposal>) {
+        let fork_height = context.settings.resolved_fork_height;
         for stored in proposals {
+            if fork_height > 0 && stored.proposal.height <= fork_height.saturating_add(2) {
+                continue;
+            }
             if stored.state == ProposalState::Future {
                 self.proposal_history.store.future.insert_proposal(stored);
                 continue;

@@ -66,7 +66,11 @@ impl Replica {
         finalized.certificate.list_votes().for_each(|vote| context.peers.record_vote(&vote));
         self.execution.finalize_value(outbox, height, &value);
         self.contradictions.record_executors(&self.execution);
-        if let Some(offsets_ms) = self.consensus.compute_accepted_offsets_ms(&finalized) {
+        let offsets_ms = match context.validator {
+            Some(_) => self.consensus.compute_accepted_offsets_ms(&finalized),
+            None => crate::clock_check::estimate_accepted_offsets_ms(context, &finalized),
+        };
+        if let Some(offsets_ms) = offsets_ms {
             self.clock_check.record_sample(offsets_ms);
         }
         self.contradictions.finalize_height(context.get_membership(), &finalized.certificate);

@@ -50,6 +50,7 @@ impl Replica {
             is_diverged: self.execution.is_diverged(),
             can_vote: crate::availability::can_vote(self),
             swap_state: self.build_swap_state(),
+            observer_unusable: crate::availability::list_observer_unusable(self),
         })
     }
 
@@ -237,6 +238,7 @@ impl Replica {
         if let Some(state) = self.context.peers.get_mut(&peer) {
             state.is_diverged = status.is_diverged;
             state.swap_state = status.swap_state;
+            state.observer_unusable = status.observer_unusable;
             state.cannot_vote = !status.can_vote;
             state.ready_height = status.can_vote.then_some(status.finalized_height.min(self.context.tip.height));
         }

@@ -213,6 +213,29 @@ fn test_bug_415_proposal_of_a_future_height_outlives_its_connection_a_flood_and_
 }
 
 #[test]
+fn test_bug_878_proposal_of_an_abandoned_branch_is_no_evidence() {
+    for (height, resolved_fork_height, expected_count) in [(1, 0, 1), (1, 1, 0), (4, 1, 1), (4, 2, 0), (4, 9, 0)] {
+        let mut peer = boot_validator(0);
+        let blocks = Vec::from_iter((1..=height).map(|time_ms| {
+            let block = build_empty_block(&peer.tip, 0, time_ms);
+            let Message::Proposal { proposal, .. } = peer.build_proposal(&block) else { unreachable!() };
+            peer.fetch_block(block.clone());
+            (block, proposal)
+        }));
+        let kept = &blocks.last().unwrap().1;
+        let mut witness = boot_validator(2);
+        witness.deliver_message(1, Message::LateProposal(sign_proposal(height, 0, kept.proposer, 1)));
+
+        let proposals = take_stored_proposals(&mut witness);
+        let settings = qledger_replica::Settings { resolved_fork_height, ..Default::default() };
+        let mut witness = Fixture::boot_validator(2, Options { proposals, settings, ..Options::default() });
+        blocks.iter().for_each(|(block, _)| witness.fetch_block(block.clone()));
+        witness.deliver_message(0, Message::LateProposal(kept.clone()));
+        assert_eq!(witness.get_status().pending_operations.len(), expected_count, "{height} {resolved_fork_height}");
+    }
+}
+
+#[test]
 fn test_bug_415_proposal_of_a_height_that_a_state_sync_skipped_is_resent() {
     let (mut witness, proposal) = (boot_validator(2), sign_proposal(5, 0, 1, 1));
     witness.deliver_message(1, Message::LateProposal(proposal.clone()));

@@ -310,6 +310,7 @@ impl Fixture {
             is_diverged: false,
             can_vote: false,
             swap_state: None,
+            observer_unusable: Default::default(),
         };
         self.deliver_message(sender, Message::Status(status));
     }
@@ -323,6 +324,7 @@ impl Fixture {
             is_diverged: false,
             can_vote: false,
             swap_state: None,
+            observer_unusable: Default::default(),
         };
         self.deliver_message(owner, Message::Status(status));
     }

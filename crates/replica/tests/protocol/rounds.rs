@@ -27,6 +27,7 @@ fn claim_round(fixture: &mut Fixture, peer_id: ValidatorId, round: Round) {
         is_diverged: false,
         can_vote: false,
         swap_state: None,
+        observer_unusable: Default::default(),
     };
     fixture.deliver_message(peer_id, Message::Status(status));
 }

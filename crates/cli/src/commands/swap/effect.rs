@@ -12,11 +12,19 @@ use crate::output::{format_share, print_line, print_progress};
 pub type Targets = BTreeMap<ValidatorId, ImplementationId>;
 
 #[derive(Debug, thiserror::Error)]
-#[error(
-    "this swap would halt finality, because validators {0:?} are disconnected or do not vote. Nothing was swapped. Choose \
+pub enum UnavailableValidators {
+    #[error(
+        "this swap would halt finality, because validators {0:?} are disconnected or do not vote. Nothing was swapped. Choose \
      another --to, or add --allow-no-quorum"
-)]
-pub struct UnavailableValidators(Vec<ValidatorId>);
+    )]
+    Known(Vec<ValidatorId>),
+    #[error(
+        "this swap might halt finality: no listed node knows which validators vote, because each is syncing, stalled, \
+         isolated, or an observer that does not reach every validator. Nothing was swapped. List the API of a live \
+         validator, or add --allow-no-quorum"
+    )]
+    Unknown,
+}
 
 /// Refuses the swap after which a chain that finalizes blocks would need validators that are not `available`.
 pub fn check_finality_continues(
@@ -28,7 +36,7 @@ pub fn check_finality_continues(
     let voters = available.iter().chain(targets.keys()).copied().collect();
     if model.can_form_quorum(available) && swapped.is_quorum_possible() && !swapped.can_form_quorum(&voters) {
         let ids = model.recorded.list_active().map(|(id, _)| id);
-        return Err(UnavailableValidators(ids.filter(|id| !voters.contains(id)).collect()).into());
+        return Err(UnavailableValidators::Known(ids.filter(|id| !voters.contains(id)).collect()).into());
     }
     Ok(())
 }

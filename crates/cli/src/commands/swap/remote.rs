@@ -9,15 +9,17 @@ use futures_util::stream::FuturesUnordered;
 use qledger_client::{Client, RawClient};
 use qledger_node::key_file::open_key;
 use qledger_quorum::{VoterModel, verify_declaration};
+use qledger_schema::HaltReport;
 use qledger_types::{ChainVerifier, Declaration, Signable, Signed};
 
 use super::declaration::{build_next_declaration, is_recorded, read_declaration_file};
-use super::effect::{Targets, check_finality_continues, check_quorum_remains, print_effect};
+use super::effect::{Targets, UnavailableValidators, check_finality_continues, check_quorum_remains, print_effect};
 use super::target::{TargetPolicy, select_validators};
 use super::{Arguments, find_implementation, report_swaps};
 use crate::output::{UNKNOWN_OUTCOME_STATUS, print_line, print_progress};
 
 const TIMEOUT: Duration = Duration::from_secs(30);
+const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
 const RESEND_INTERVAL: Duration = Duration::from_millis(500);
 
 pub async fn swap_through_api(arguments: &Arguments) -> Result<ExitCode> {
@@ -28,8 +30,11 @@ pub async fn swap_through_api(arguments: &Arguments) -> Result<ExitCode> {
     let presigned = arguments.declaration.as_deref().map(|path| read_declaration_file(path, chain_id)).transpose()?;
     ensure!(key.is_some() || presigned.is_some(), "--operator-key or --declaration is required");
 
+    let options = arguments.network.build_connection_options()?;
+    let urls = arguments.network.list_urls()?;
+    let nodes = urls.iter().map(|url| RawClient::new(url, &options)).collect::<Result<Vec<_>, _>>()?;
     // In this order, a swap that is recorded between the two requests is in both answers.
-    let (report, recorded) = (client.get_halt_report().await?, client.get_recent_membership().await?);
+    let (report, recorded) = (fetch_halt_report(&client, &nodes).await?, client.get_recent_membership().await?);
     presigned.iter().try_for_each(|signed| verify_declaration(&recorded, &ChainVerifier(chain_id), signed))?;
     let states = &report.swap_states;
     let model = VoterModel::new(&recorded, &report.declarations, states);
@@ -62,6 +67,7 @@ pub async fn swap_through_api(arguments: &Arguments) -> Result<ExitCode> {
     );
     let connected = Vec::from_iter(current.list_active().map(|(id, _)| id).filter(|id| !unavailable.contains(&id)));
     if !arguments.allow_no_quorum && !report.is_halted && report.votes.results.len() <= 1 {
+        ensure!(has_availability(&report), UnavailableValidators::Unknown);
         let is_available = |id: &_| report.unavailable_operators.iter().all(|entry| !entry.validators.contains(id));
         check_finality_continues(&model, &targets, &connected.iter().copied().filter(is_available).collect())?;
     }
@@ -77,9 +83,6 @@ pub async fn swap_through_api(arguments: &Arguments) -> Result<ExitCode> {
         }
         None => presigned.clone().context("--declaration is required"),
     });
-    let options = arguments.network.build_connection_options()?;
-    let urls = arguments.network.list_urls()?;
-    let nodes = urls.iter().map(|url| RawClient::new(url, &options)).collect::<Result<Vec<_>, _>>()?;
     let unconfirmed = send_until_confirmed(&client, &nodes, declarations.collect::<Result<_>>()?).await;
     if unconfirmed.is_empty() {
         return report_swaps(targets.len(), targets.len());
@@ -91,6 +94,27 @@ pub async fn swap_through_api(arguments: &Arguments) -> Result<ExitCode> {
         targets.len() - unconfirmed.len()
     );
     Ok(UNKNOWN_OUTCOME_STATUS.into())
+}
+
+/// `unavailable_operators` is also empty on a node that cannot observe the validators, where `margin_stake` is `None`.
+fn has_availability(report: &HaltReport) -> bool {
+    report.is_halted || report.margin_stake.is_some()
+}
+
+/// Prefers the report of a node that knows which validators vote.
+async fn fetch_halt_report(client: &Client, nodes: &[RawClient]) -> Result<HaltReport> {
+    let first_report = client.get_halt_report().await?;
+    if has_availability(&first_report) {
+        return Ok(first_report);
+    }
+    let mut reports: FuturesUnordered<_> = nodes.iter().map(RawClient::get_halt).collect();
+    let deadline = tokio::time::Instant::now() + REPORT_TIMEOUT;
+    while let Ok(Some(report)) = tokio::time::timeout_at(deadline, reports.next()).await {
+        if let Some(report) = report.ok().filter(has_availability) {
+            return Ok(report);
+        }
+    }
+    Ok(first_report)
 }
 
 /// Returns the declarations that are neither in the halt report of one of `nodes` nor on chain after `TIMEOUT`.
