@@ -249,7 +249,10 @@ impl<'a> Follower<'a> {
             "executor reproduced the certified root"
         );
         if process.get_rule_version() < qledger_types::RULE_VERSION {
-            (options.send_event)(Event::ExecutorOutdated(options.executor));
+            (options.send_event)(Event::ExecutorOutdated {
+                executor: options.executor,
+                rule_version: process.get_rule_version(),
+            });
         }
         (options.send_event)(Event::ExecutorReady(options.executor));
         Ok(Self { options, shared, process, height, pending: None })

@@ -7,7 +7,8 @@ use rustix::fs::Access;
 
 use crate::Config;
 use crate::key_file::open_tested_key;
-use crate::program_check::check_program;
+use crate::program_check::{check_program, check_rule_version};
+use crate::rule_version_file::read_rule_version;
 use crate::signer::RemoteSigner;
 
 /// Signs with the key or connects to the signer, and starts each executor in its sandbox. `is_built_in` selects the
@@ -27,13 +28,14 @@ pub fn check_dependencies(config: &Config, genesis: &Genesis, is_built_in: impl 
     for name in genesis.implementations.iter().filter(|name| is_built_in(name)) {
         programs.entry(name.clone()).or_insert_with(|| Program::from_binary(current_binary.clone(), name));
     }
-    let membership = genesis.build_membership();
+    let (membership, required) = (genesis.build_membership(), read_rule_version(&config.data_dir, genesis));
     programs.iter().try_for_each(|(name, program)| {
-        check_program(program, &chain_id, &membership, name).map(drop).with_context(|| {
+        let version = check_program(program, &chain_id, &membership, name).with_context(|| {
             format!(
                 "executor {name} does not start in its sandbox, which needs the landlock_* and seccomp system calls, or does \
                  not match the genesis"
             )
-        })
+        })?;
+        check_rule_version(version, required).with_context(|| format!("executor {name} is outdated"))
     })
 }

@@ -30,6 +30,7 @@ mod metrics;
 mod node;
 mod program_check;
 mod programs;
+mod rule_version_file;
 mod run;
 mod session;
 pub mod signer;

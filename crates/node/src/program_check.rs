@@ -12,6 +12,7 @@ use qledger_types::{Hash, ImplementationId, Membership};
 use crate::dispute_file::{ProgramIdentity, identify_program};
 use crate::inbox::Input;
 use crate::node::Node;
+use crate::rule_version_file::store_rule_version;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(300);
@@ -30,12 +31,16 @@ type CheckResults = BTreeMap<ImplementationId, CheckResult>;
 pub fn check_program(program: &Program, chain_id: &Hash, membership: &Membership, name: &str) -> Result<u16> {
     let process = ExecutorProcess::start(program, chain_id, 1, None)?;
     process.check_name(name, &membership.implementations)?;
-    let (version, required) = (process.get_rule_version(), membership.get_rule_version());
+    check_rule_version(process.get_rule_version(), membership.get_rule_version())?;
+    Ok(process.get_rule_version())
+}
+
+pub fn check_rule_version(version: u16, required: u16) -> Result<()> {
     ensure!(
         version >= required,
         "the program implements rule version {version}, but the chain needs version {required}"
     );
-    Ok(version)
+    Ok(())
 }
 
 fn check_idle_programs(node: &Node, status: &ReplicaStatus, mut results: CheckResults) -> CheckResults {
@@ -81,12 +86,19 @@ fn check_idle_programs(node: &Node, status: &ReplicaStatus, mut results: CheckRe
 
 /// Checks a program again when its file changes, and after a failure with exponential backoff.
 pub async fn watch_programs(weak_node: Weak<Node>) {
-    let mut results = CheckResults::new();
+    let (mut results, mut stored_version) = (CheckResults::new(), None);
     loop {
         tokio::time::sleep(POLL_INTERVAL).await;
         let Some(node) = weak_node.upgrade() else { return };
         let Some(status) = node.get_status() else { continue };
-        let check = move || check_idle_programs(&node, &status, results);
+        let version = status.membership.get_rule_version();
+        let is_new_version = stored_version.replace(version) != Some(version);
+        let check = move || {
+            if is_new_version {
+                store_rule_version(&node.config.data_dir, &node.genesis, version);
+            }
+            check_idle_programs(&node, &status, results)
+        };
         results = tokio::task::spawn_blocking(check).await.unwrap_or_default();
     }
 }

@@ -29,6 +29,8 @@ pub enum VotingError {
         "its executor has failed, and has not been ready since the node started; `executors` in its status has the cause"
     )]
     ExecutorFailing,
+    #[error("its executor lacks the chain's rule version; install a current program with `qledger swap --program`")]
+    ExecutorOutdated,
     #[error("its executor is restarting")]
     ExecutorRestarting,
     #[error("its clock is wrong, or proposals reach it too late: it would refuse the time of most recent blocks")]
@@ -48,6 +50,7 @@ pub(crate) fn find_voting_error(replica: &Replica) -> Option<VotingError> {
         Some(status) if status.height > context.get_height() => VotingError::SignerAhead,
         Some(status) if status.state == State::Recovering => VotingError::Recovering,
         Some(status) if status.state == State::Abstaining => VotingError::Abstaining,
+        _ if execution.lacks_rule_version(context.get_membership().get_rule_version()) => VotingError::ExecutorOutdated,
         _ if !execution.can_vote() && execution.has_primary_failed() => VotingError::ExecutorFailing,
         _ if !execution.can_vote() => VotingError::ExecutorStarting,
         _ if replica.clock_check.is_clock_wrong(context.now) => VotingError::WrongClock,

@@ -95,8 +95,12 @@ impl Execution {
         self.candidates.record_synced(ordinal);
     }
 
-    pub fn record_outdated(&mut self, executor: ExecutorId) {
-        self.executors.record_outdated(executor);
+    pub fn record_outdated(&mut self, executor: ExecutorId, rule_version: u16) {
+        self.executors.record_outdated(executor, rule_version);
+    }
+
+    pub fn lacks_rule_version(&self, required: u16) -> bool {
+        self.executors.lacks_rule_version(required)
     }
 
     pub fn record_ready(&mut self, executor: ExecutorId) {

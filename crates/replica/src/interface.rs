@@ -208,7 +208,10 @@ pub enum Event {
     /// The executor's own root has matched a certified root for the first time.
     ExecutorReady(ExecutorId),
     /// The executor does not implement the newest rule version. Precedes [`Event::ExecutorReady`].
-    ExecutorOutdated(ExecutorId),
+    ExecutorOutdated {
+        executor: ExecutorId,
+        rule_version: u16,
+    },
     /// `outputs` is present exactly if it was requested, and matches `result`.
     Executed {
         executor: ExecutorId,

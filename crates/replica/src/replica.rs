@@ -235,7 +235,9 @@ impl Replica {
                 self.execution.forget_batches(&hashes);
             }
             Event::Committed { height } => context.durable_height = context.durable_height.max(height),
-            Event::ExecutorOutdated(executor) => self.execution.record_outdated(executor),
+            Event::ExecutorOutdated { executor, rule_version } => {
+                self.execution.record_outdated(executor, rule_version)
+            }
             Event::ExecutorReady(executor) => self.execution.record_ready(executor),
             Event::Executed { executor, block_hash, result, outputs } => {
                 self.execution.record_result(context, executor, block_hash, result, outputs);

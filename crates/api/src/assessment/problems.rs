@@ -31,6 +31,7 @@ impl From<VotingError> for ApiError {
                 | VotingError::KeyFailure
                 | VotingError::Diverged
                 | VotingError::ExecutorFailing
+                | VotingError::ExecutorOutdated
                 | VotingError::WrongClock
         );
         let code = if needs_repair { ErrorCode::Unhealthy } else { ErrorCode::Syncing };

@@ -52,6 +52,8 @@ pub(super) struct Executor {
     contradicted_at_ms: Option<u64>,
     may_retry: bool,
     is_outdated: bool,
+    /// The rule version of the last process that became ready, if it was outdated. It outlasts a restart.
+    outdated_version: Option<u16>,
 }
 
 impl Executor {
@@ -152,8 +154,16 @@ impl Executors {
             .count()
     }
 
-    pub fn record_outdated(&mut self, id: ExecutorId) {
-        self.find_running(id).into_iter().for_each(|process| process.is_outdated = true);
+    pub fn record_outdated(&mut self, id: ExecutorId, rule_version: u16) {
+        if let Some(process) = self.find_running(id) {
+            (process.is_outdated, process.outdated_version) = (true, Some(rule_version));
+        }
+    }
+
+    /// Whether the primary executor implements only rule versions below `required`.
+    pub fn lacks_rule_version(&self, required: u16) -> bool {
+        let version = self.primary.and_then(|id| self.processes.get(&id)?.outdated_version);
+        version.is_some_and(|version| version < required)
     }
 
     pub fn get_rule_support(&self) -> RuleSupport {
@@ -165,6 +175,7 @@ impl Executors {
     pub fn record_ready(&mut self, id: ExecutorId) {
         if let Some(process) = self.find_running(id) {
             process.state = ExecutorState::Ready;
+            process.outdated_version.take_if(|_| !process.is_outdated);
         }
     }
 
@@ -271,6 +282,7 @@ impl Executors {
             violation: None,
             may_retry: false,
             is_outdated: false,
+            outdated_version: previous.as_ref().and_then(|process| process.outdated_version),
             last_failure: previous.and_then(|process| process.last_failure),
         };
         self.processes.insert(implementation, process);
