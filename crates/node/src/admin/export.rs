@@ -97,8 +97,8 @@ pub fn export_dispute(node: &Node, output_directory: &Path) -> Result<DisputeExp
             (checkpoint, export)
         }
         Err(error) => {
-            let latest = find_latest_dispute(&status).filter(|_| status.disputed_block.is_none());
-            let saved = latest.and_then(|votes| SavedDispute::load(node, votes.height)).ok_or(error)?;
+            // It may precede the latest dispute, which one false prevote can cause.
+            let saved = SavedDispute::load(node).filter(|_| status.disputed_block.is_none()).ok_or(error)?;
             create_output_directory()?;
             saved.copy_block(node, output_directory)?
         }

@@ -43,10 +43,10 @@ fn remove_directory(directory: &Path) -> Result<()> {
 }
 
 impl SavedDispute {
-    /// `None` if it is missing, damaged or of another `height`.
-    pub fn load(node: &Node, height: Height) -> Option<Self> {
+    /// `None` if it is missing or damaged.
+    pub fn load(node: &Node) -> Option<Self> {
         let bytes = fs::read(get_directory(node).join(DESCRIPTION_FILE)).ok()?;
-        serde_json::from_slice::<Self>(&bytes).ok().filter(|saved| saved.export.height == height)
+        serde_json::from_slice(&bytes).ok()
     }
 
     /// Copies the files of [`write_block`], and opens the checkpoint.
@@ -84,7 +84,8 @@ fn save_dispute(node: &Node, source: &LedgerSource, votes: &VoteSummary) -> Resu
 
 struct Attempt {
     height: Height,
-    time: Instant,
+    /// `None` if an earlier process made the save.
+    time: Option<Instant>,
     contradicted: Vec<ImplementationId>,
 }
 
@@ -101,18 +102,20 @@ fn update_directory(node: &Node, last: Option<Attempt>) -> Option<Attempt> {
     };
     let (height, contradicted) = (votes.height, status.contradicted_implementations.clone());
     let is_due = last.as_ref().is_none_or(|last| {
-        last.height != height && (last.contradicted != contradicted || last.time.elapsed() >= MIN_SAVE_INTERVAL)
+        last.height != height
+            && (last.contradicted != contradicted || last.time.is_none_or(|time| time.elapsed() >= MIN_SAVE_INTERVAL))
     });
     if !is_due {
         return last;
     }
-    if SavedDispute::load(node, height).is_none() {
+    let is_saved = SavedDispute::load(node).is_some_and(|saved| saved.export.height == height);
+    if !is_saved {
         match save_dispute(node, &LedgerSource(ledger), votes) {
             Ok(()) => tracing::info!(height, "saved a disputed block for `qledger dispute`"),
             Err(error) => tracing::info!(height, error = format!("{error:#}"), "cannot save a disputed block"),
         }
     }
-    Some(Attempt { height, time: Instant::now(), contradicted })
+    Some(Attempt { height, time: (!is_saved).then(Instant::now), contradicted })
 }
 
 pub async fn save_disputes(weak_node: Weak<Node>) {
