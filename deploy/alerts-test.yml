@@ -80,6 +80,28 @@ tests:
         eval_time: 370m
         exp_samples:
           - { labels: '{alertname="QledgerHistoryIncomplete"}', value: 1 }
+  - name: lost blocks and a slow uploader alert, but a joiner's skipped blocks and a node without a store do not
+    interval: 1m
+    input_series:
+      - { series: 'qledger_missing_blocks{instance="damaged"}', values: "0x9 64x390" }
+      - { series: 'qledger_state{instance="damaged",state="live"}', values: "1x400" }
+      - { series: 'qledger_missing_blocks{instance="repaired"}', values: "0x9 64x200 0x189" }
+      - { series: 'qledger_state{instance="repaired",state="live"}', values: "1x400" }
+      - { series: 'qledger_missing_blocks{instance="joiner"}', values: "0x9 90000x390" }
+      - { series: 'qledger_state{instance="joiner",state="live"}', values: "0x9 1x390" }
+      - { series: 'qledger_height{instance="lagging"}', values: "64+60x400" }
+      - { series: 'qledger_archive_uploaded_height{instance="lagging"}', values: "64+30x400" }
+      - { series: 'qledger_height{instance="current"}', values: "127+64x400" }
+      - { series: 'qledger_archive_uploaded_height{instance="current"}', values: "64+64x400" }
+      - { series: 'qledger_height{instance="no store"}', values: "64+60x400" }
+      - { series: 'qledger_archive_uploaded_height{instance="no store"}', values: "0x400" }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertstate="firing"}', eval_time: 2h, exp_samples: [] }
+      - expr: 'count by (alertname, instance) (ALERTS{alertstate="firing"})'
+        eval_time: 380m
+        exp_samples:
+          - { labels: '{alertname="QledgerBlocksMissing",instance="damaged"}', value: 1 }
+          - { labels: '{alertname="QledgerArchiveLagging",instance="lagging"}', value: 1 }
   - name: a restart does not clear the halt alert, and a block does
     interval: 1m
     input_series:

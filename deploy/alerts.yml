@@ -131,6 +131,22 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: The archive store is unavailable or returned damaged data. The node's log has the cause.
+      # The uploader waits up to an hour for a missing block. The uploaded height is 0 without a store.
+      - alert: QledgerArchiveLagging
+        expr: qledger_height - (qledger_archive_uploaded_height > 0) > 1024
+        for: 2h
+        labels: { severity: warning }
+        annotations:
+          summary: The archive is {{ $value }} blocks behind the ledger. Check the log and archive_store.bytes_per_second.
+      # A node never fetches the old blocks that its first state sync skipped, so only a rise after it was live counts.
+      - alert: QledgerBlocksMissing
+        expr: >-
+          qledger_missing_blocks
+          > min_over_time((qledger_missing_blocks and ignoring (state) qledger_state{state="live"} == 1)[1d:5m])
+        for: 6h
+        labels: { severity: warning }
+        annotations:
+          summary: The node has lost or skipped blocks, and has not fetched them for hours. Check the peers and the disk.
       - alert: QledgerHistoryIncomplete
         expr: qledger_incomplete_blocks > 256 or qledger_unindexed_heights > 32
         for: 6h

@@ -31,6 +31,6 @@ it then spends 14 s mostly in `pair_rows` (measured once). The test waits for th
 
 - Fuzzing detects no leaks, since one report that did not repeat.
 - The history checker accepts every `backlog_full`, and `sdk_gateways.py` any share of unknown outcomes.
-- `bench` adds a failed group's legs to the next receipt, also if that is no leg.
+- `bench` adds a failed group's legs to a leg that directly follows them in their block, because receipts do not mark a group's end.
 - The repetition in `lost-batches` has not been seen to run, and no test asserts the refusal's text at the peer limit.
 - An executor's limit per hash is the specification's 44 bytes, and was once 40. All four passed one run with 40.

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use qledger_client::{Client, ClientOptions, ConnectionOptions};
+use qledger_client::{Client, ClientOptions, ConnectionOptions, RawClient};
 use qledger_devnet::Layout;
 use qledger_types::{Genesis, TrustedHeader};
 
@@ -40,6 +40,8 @@ impl NetworkArguments {
     }
 
     pub fn list_urls(&self) -> Result<Vec<String>> {
+        // A comma in a password splits the URL, and only its last part has the `@`.
+        self.urls.iter().try_for_each(|url| RawClient::check_url_secrets(url))?;
         match self.get_layout()? {
             _ if !self.urls.is_empty() => Ok(self.urls.clone()),
             Some(layout) => layout.list_api_urls(),

@@ -75,13 +75,18 @@ pub struct RawClient {
 }
 
 impl RawClient {
-    /// `url` is a base URL, such as `http://127.0.0.1:8600`.
-    pub fn new(url: &str, options: &ConnectionOptions) -> Result<Self, ClientError> {
-        // Checked first, because the other errors quote the URL.
+    /// Refuses a `url` that may hold a secret. Call it before any error can quote `url`.
+    pub fn check_url_secrets(url: &str) -> Result<(), ClientError> {
         if url.contains(['@', '?', '#']) {
             let message = "a node URL has a user name, password, query or fragment; give the member token instead";
             return Err(ClientError::Config(message.into()));
         }
+        Ok(())
+    }
+
+    /// `url` is a base URL, such as `http://127.0.0.1:8600`.
+    pub fn new(url: &str, options: &ConnectionOptions) -> Result<Self, ClientError> {
+        Self::check_url_secrets(url)?;
         let Some(parsed_url) = Url::parse(url).ok().filter(|url| matches!(url.scheme(), "http" | "https")) else {
             return Err(ClientError::Config(format!("node URL {url:?} is not http://HOST:PORT or https://HOST:PORT")));
         };

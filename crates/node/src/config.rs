@@ -366,13 +366,17 @@ impl Config {
     /// Checks that executors can be confined, and that no private file is in a directory that they can read.
     pub(crate) fn check_sandbox(&self) -> Result<()> {
         qledger_execution::check_sandbox_support()?;
+        let built_in = Program { path: std::env::current_exe()?, arguments: Vec::new() };
+        self.executors.values().chain([&built_in]).try_for_each(|program| self.check_private_paths(program))
+    }
+
+    /// Fails if the sandbox of `program` could read the key, the tokens, the store's credentials or `data_dir`.
+    pub(crate) fn check_private_paths(&self, program: &Program) -> Result<()> {
         let key_secret_path = self.get_key_location().map(locate_secret).transpose()?.flatten();
         let archive_path = self.archive_store.as_ref().and_then(ArchiveConfig::get_private_path);
         let secret_paths = [&archive_path, &key_secret_path, &self.api.tls_key, &self.api.tokens_file];
         let private_paths: Vec<_> = secret_paths.into_iter().flatten().chain([&self.data_dir]).collect();
-        let built_in = Program { path: std::env::current_exe()?, arguments: Vec::new() };
-        let mut programs = self.executors.values().chain([&built_in]);
-        programs.try_for_each(|program| qledger_execution::check_private_paths(program, &private_paths))
+        qledger_execution::check_private_paths(program, &private_paths)
     }
 }
 

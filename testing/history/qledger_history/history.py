@@ -64,7 +64,9 @@ class Command:
     stdout: bytes
 
     def parse_output(self) -> Json:
-        parsed: Json = json.loads(self.stdout or "{}")
+        """The printed account or receipt. `transfer` nests the receipt that cancelled its reference."""
+        document = json.loads(self.stdout or "{}")
+        parsed: Json = document.get("cancel", document)
         return parsed
 
 

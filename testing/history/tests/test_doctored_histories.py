@@ -450,3 +450,14 @@ def test_damaged_log_is_unreadable(directory: Path, damage: Callable[[bytes], by
     log_path.write_bytes(damage(log_path.read_bytes()))
     with pytest.raises(HistoryError):
         load_history(directory)
+
+
+@use_clearing_day
+def test_nested_cancel_receipt_is_checked(directory: Path) -> None:
+    for fields, expected_checks in [({}, set()), ({"from_balance": "1"}, {"receipt"})]:
+        history = load_history(directory)
+        command = next(each for each in list_commands(history, "transfer", 1) if "cancelled reference" in each.stderr)
+        order = command.arguments.split(" --to ")[0].removeprefix("transfer")
+        receipt = list_commands(history, f"cancel{order}", 0)[0].parse_output()
+        command.stdout = json.dumps({"cancel": receipt | fields}).encode()
+        assert set(check_history(history, 2).violation_counts) == expected_checks

@@ -20,7 +20,7 @@ use self::source::Source;
 use super::executor::{BuiltInExecutor, resolve_program};
 use super::genesis::locate_checkpoint;
 use crate::connection::NetworkArguments;
-use crate::output::print_line;
+use crate::output::{print_line, print_progress};
 use crate::trust::confirm_header;
 
 const MAX_EXECUTOR_THREADS: usize = 8;
@@ -39,7 +39,8 @@ pub struct Arguments {
     /// Any other executor program, instead of a built-in one
     #[arg(long, value_name = "PATH", conflicts_with = "executor")]
     program: Option<PathBuf>,
-    /// The first height to audit. The audit starts at the last archived checkpoint below it
+    /// The first height to audit. The audit starts at the last archived checkpoint below it. A data directory has
+    /// none, so its audit starts at height 1
     #[arg(long, value_name = "HEIGHT", default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..))]
     from_height: Height,
     /// The last height to audit. It is an error if the archive ends earlier [default: the last one stored]
@@ -81,6 +82,11 @@ pub fn run_command(mut arguments: Arguments) -> Result<ExitCode> {
     bounds.retain(|height| (1..last_height).contains(height));
     let bounds = [&[0], &bounds[..], &[last_height]].concat();
     let bounds = &bounds[bounds.partition_point(|height| *height < from_height) - 1..];
+    if bounds[0] == 0 && from_height > 1 {
+        print_progress!(
+            "the source has no archived checkpoint below --from-height {from_height}; starting at height 1"
+        );
+    }
     if bounds[0] > 0 {
         // Nothing in the audit links the genesis to a later checkpoint.
         arguments.network.trusted_header.take_if(|trusted| trusted.height == 0);
@@ -149,7 +155,7 @@ impl Auditor {
         if !listing.has_conflict(height)? && !listing.has_conflict(height - 1)? {
             return Err(error);
         }
-        crate::output::print_progress!("the store has two histories at height {height}; auditing the longer one");
+        print_progress!("the store has two histories at height {height}; auditing the longer one");
         self.branch = listing.trace_longest_branch(start_height + 1)?.ok_or(error)?;
         self.audit_ranges(&[start_height, last_height])
     }

@@ -134,21 +134,22 @@ pub async fn wait_for_outcome(submission: impl Future<Output = TransactionOutcom
 }
 
 pub fn describe_next_step(body: &TransactionBody, path: &Path) -> String {
-    let alternative = Payment::from_body(body).map_or(String::new(), |Payment { id, action, unused_through, .. }| {
-        let (from, reference, height) = (id.from, id.reference, unused_through.unwrap_or(0));
-        match action {
-            Action::Post { hold_reference, .. } | Action::Void { hold_reference } if is_named_by_hold(&reference) => {
-                format!(", or see the hold with `qledger payment --from {from} --reference {hold_reference}`")
-            }
-            _ => format!(
-                ", or decide it with `qledger cancel --from {from} --reference {reference} --unused-through {height}`"
-            ),
+    let resend_advice =
+        format!("It may still settle. Do not sign a new one; use `qledger transfer --resend {}`", path.display());
+    let Some(Payment { id, action, unused_through, .. }) = Payment::from_body(body) else { return resend_advice };
+    let (from, reference, height) = (id.from, id.reference, unused_through.unwrap_or(0));
+    match action {
+        // The stored bytes may have executed without effect, and then only a new signing can release the hold.
+        Action::Post { hold_reference, .. } | Action::Void { hold_reference } if is_named_by_hold(&reference) => {
+            format!(
+                "A hold is released only once, so it is safe to repeat the post or void. See the hold with \
+                 `qledger payment --from {from} --reference {hold_reference}`"
+            )
         }
-    });
-    format!(
-        "It may still settle. Do not sign a new one; use `qledger transfer --resend {}`{alternative}",
-        path.display()
-    )
+        _ => format!(
+            "{resend_advice}, or decide it with `qledger cancel --from {from} --reference {reference} --unused-through {height}`"
+        ),
+    }
 }
 
 /// Keeps the signed bytes until the outcome is known, so that an interrupted transaction can be sent again.

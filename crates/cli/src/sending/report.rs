@@ -32,6 +32,12 @@ impl Report {
 
     /// `advice` is the next step after an unknown outcome.
     pub async fn write_outcome(&self, client: &Client, outcome: &TransactionOutcome, advice: &str) -> Result<ExitCode> {
+        if let TransactionOutcome::Cancelled(cancel) = outcome
+            && self.is_json
+        {
+            // The receipt is nested, because a script would take its `status`, `settled`, for the payment's.
+            print_json(&serde_json::json!({ "cancel": cancel, "view": PaymentView::new(cancel, None) }))?;
+        }
         self.write_receipt(client, require_receipt(outcome, advice)?).await?;
         Ok(convert_to_exit_code(outcome.is_settled()))
     }

@@ -28,6 +28,7 @@ impl BalanceModel {
 
     pub fn apply_block(&mut self, height: Height, receipts: &[Receipt], report_violation: impl Fn(String)) {
         self.height = height;
+        self.failed_leg_debits.clear();
         for (index, receipt) in receipts.iter().enumerate() {
             if let Err(reason) = self.apply_receipt(receipt) {
                 report_violation(format!("receipt {index} of block {height}: {reason}"));
@@ -37,6 +38,9 @@ impl BalanceModel {
 
     fn apply_receipt(&mut self, receipt: &Receipt) -> Result<(), String> {
         let (from, amount, reason) = (receipt.from.get(), receipt.amount.get(), receipt.get_rejection_reason());
+        if receipt.get_kind() != Some(TransactionKind::Leg) {
+            self.failed_leg_debits.clear();
+        }
         let total_debit = amount.saturating_add(self.failed_leg_debits.get(&from).copied().unwrap_or(0));
         if reason == Some("group_failed") {
             self.failed_leg_debits.insert(from, total_debit);
@@ -127,6 +131,21 @@ mod tests {
         model.accounts.insert(0, AccountState { balance: 9, entry_count: 1 });
         let build_leg = |status| Receipt { kind: TransactionKind::Leg as u8, status, ..build_receipt(0, 0, 0) };
         assert_eq!([25, 7, 7].map(|status| model.apply_receipt(&build_leg(status)).is_ok()), [true, true, false]);
+    }
+
+    #[test]
+    fn test_bug_711_failed_legs_excuse_no_transfer_and_no_leg_of_a_later_block() {
+        let mut model = BalanceModel::new(2, 0);
+        model.accounts.insert(0, AccountState { balance: 9, entry_count: 1 });
+        let build_leg = |status| Receipt { kind: TransactionKind::Leg as u8, status, ..build_receipt(0, 0, 0) };
+        let rejected_transfer = Receipt { status: 7, ..build_receipt(0, 0, 0) };
+        let violation_heights = std::cell::RefCell::new(Vec::new());
+        for (height, receipts) in
+            (1..).zip([&[build_leg(25), rejected_transfer][..], &[build_leg(25)], &[build_leg(7)]])
+        {
+            model.apply_block(height, receipts, |_| violation_heights.borrow_mut().push(height));
+        }
+        assert_eq!(violation_heights.into_inner(), [1, 3]);
     }
 
     #[test]

@@ -186,9 +186,10 @@ async fn swap_executor(
     let mut events = Vec::new();
     // A program that cannot execute the next block must not replace one that works.
     for (implementation, name, program) in replaced.clone().into_iter().chain(target) {
-        let (chain_id, membership) = (node.chain_id, status.membership.clone());
+        let (node, membership) = (node.clone(), status.membership.clone());
         let check = move || {
-            check_program(&program, &chain_id, &membership, &name)
+            node.config.check_private_paths(&program)?;
+            check_program(&program, &node.chain_id, &membership, &name)
                 .with_context(|| format!("the node cannot run {name}"))
         };
         events.push(Event::ProgramChecked { implementation, rule_version: Some(spawn_blocking(check).await??) });
