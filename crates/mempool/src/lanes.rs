@@ -455,6 +455,9 @@ impl Lanes {
             .then(|| std::mem::replace(&mut self.stale_ordinal, self.last_ordinal));
         let mut orphans_by_lane = Vec::new();
         for ((id, lane), tip) in (0..).zip(&mut self.lanes).zip(&registry.progress.lane_tips) {
+            if lane.get_finalized() != *tip {
+                lane.last_inclusion = (self.last_ordinal, self.finalized_count);
+            }
             let mut orphans = lane.finalize_tip(*tip);
             if let Some(ordinal) = stale_ordinal {
                 orphans.certain.extend(lane.take_evicted_through(ordinal));
