@@ -21,3 +21,5 @@ It was not measured again with 40M accounts.
 **Fix.** The node fixes the thresholds at 4 and 1 MiB, and trims every 30 s. The same halt then gave 75, 84 and 85 MiB (measured once). Thresholds of 128 KiB were not chosen, because every batch would need a mapping.
 
 **Test.** `testing/regressions/test_bug_701_memory_grows.py`, two extended tests. That of the halt fails on 53675a7. The other is an expected failure, and was not run after the fix.
+
+**Cost** (measured, three alternating runs each, by the method of docs/performance.md). CPU per transfer was 5.1% above 04284e4's median before this fix (64.3, 67.2, 64.1 µs against 60.7, 63.7, 61.2), and 4.7% after it.

@@ -647,3 +647,27 @@ fn test_bug_881_cancel_and_rebuilt_journal_record_an_added_row() {
         workspace.assert_received(7, 0);
     }
 }
+
+#[test]
+fn test_bug_885_copy_runs_the_latest_file_after_a_rejected_row_is_removed() {
+    let workspace = Workspace::create();
+    let (_devnet, [a, b, _]) = (workspace.start_devnet(), create_machines(&workspace));
+    a.assert_pay("1,5,10,", "", 0, "1 settled;");
+    a.assert_pay(&format!("1,5,10, 1,6,20, {LARGE_ROW}"), "", 1, "2 settled, 1 rejected;");
+    a.assert_pay("1,5,10, 1,6,20,", "", 0, "2 settled;");
+    b.assert_pay("1,5,10,", "", 0, "1 settled;");
+    b.assert_pay("1,5,10, 1,6,20,", "", 0, "2 settled;");
+    workspace.assert_received(6, 20);
+}
+
+#[test]
+fn test_bug_886_run_without_an_added_row_does_not_count_as_its_version() {
+    let workspace = Workspace::create();
+    let (devnet, [a, b, _]) = (workspace.start_devnet(), create_machines(&workspace));
+    pay_as_earlier_release(&workspace, &devnet, &[(1, 8, 10, 0)], &[(2, 7, LARGE_AMOUNT, 0)]);
+    b.assert_pay("1,8,10,", "", 0, "1 settled;");
+    a.assert_pay("1,8,10,", "", 0, "1 settled;");
+    a.assert_pay("1,8,10, 2,7,1500000000,", "", 1, "1 settled, 1 rejected;");
+    b.assert_pay("1,8,10, 3,7,700,", "", 3, "another copy of the file has added");
+    workspace.assert_received(7, 0);
+}

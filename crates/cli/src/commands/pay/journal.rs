@@ -4,7 +4,7 @@
 //! frame, then syncs the header's `committed_length`. Bytes beyond that length were never acted on and are
 //! overwritten. Damage below it is an error, because dropping a transaction that was sent would pay its row again.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 use std::fs::File;
 use std::io::{BufReader, Read};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
@@ -15,7 +15,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use qledger_types::{AccountId, Hash, TransactionId, encode};
 
 use super::attempt::{Attempt, Request, Resolution};
-use super::batch::{Order, Registration};
+use super::batch::{Order, Registration, RowId};
 use super::input::Payment;
 use super::numbering::{LabelDigest, compute_label_digest};
 
@@ -67,6 +67,8 @@ pub enum Entry {
     Labels(Vec<(usize, LabelDigest)>),
     /// The form of `Ordered` for `--cancel`.
     CancelsOrdered(Vec<(Order, Option<usize>)>),
+    /// Added rows for which this release has checked that the ledger has a version.
+    VersionedRows(Vec<RowId>),
 }
 
 pub struct Journal {
@@ -80,8 +82,7 @@ pub struct Journal {
     file_deadlines: BTreeSet<u64>,
     /// The number of attempts before the registration, which are those of the first file.
     first_attempt_count: usize,
-    /// The number of attempts before the latest `FileVersion`. The ledger has a version with each one's row.
-    versioned_attempt_count: usize,
+    versioned_rows: HashSet<RowId>,
 }
 
 /// Whether a run may have sent a transaction from the journal at `path`. True for an unreadable, damaged or locked file.
@@ -107,7 +108,7 @@ impl Journal {
             marked_senders,
             file_deadlines,
             first_attempt_count,
-            versioned_attempt_count: 0,
+            versioned_rows: HashSet::new(),
         }
     }
 
@@ -192,10 +193,8 @@ impl Journal {
                     self.attempts.get_mut(index).with_context(|| format!("no attempt {index}"))?.label = Some(label);
                 }
             }
-            Entry::FileVersion(deadline_ms) => {
-                self.file_deadlines.insert(deadline_ms);
-                self.versioned_attempt_count = self.attempts.len();
-            }
+            Entry::FileVersion(deadline_ms) => _ = self.file_deadlines.insert(deadline_ms),
+            Entry::VersionedRows(rows) => self.versioned_rows.extend(rows),
         }
         Ok(())
     }
@@ -251,8 +250,11 @@ impl Journal {
         self.file_deadlines.contains(&deadline_ms)
     }
 
-    pub fn get_versioned_attempts(&self) -> &[Attempt] {
-        &self.attempts[..self.versioned_attempt_count.max(self.first_attempt_count)]
+    /// Those of `rows` that neither the first file nor a saved version has.
+    pub fn list_unversioned_rows(&self, rows: &[RowId]) -> Vec<RowId> {
+        let first_rows: HashSet<_> = self.get_first_attempts().iter().map(Attempt::get_row).collect();
+        let is_added = |row: &RowId| !first_rows.is_empty() && !first_rows.contains(row);
+        rows.iter().copied().filter(|row| is_added(row) && !self.versioned_rows.contains(row)).collect()
     }
 
     pub fn get_first_attempts(&self) -> &[Attempt] {

@@ -14,8 +14,7 @@ use crate::sending::SenderKeys;
 
 const VERSIONS_PER_LOOKUP: u32 = 8;
 const OTHER_VERSION_MESSAGE: &str = "another copy of the file has added or corrected rows that this journal lacks, and may \
-     have paid them. Run that version of the file here first, and then edit it. If an earlier release has paid \
-     different rows on each machine, run a file with all of them on the other machine";
+     have paid them. Run that version of the file here first, and then edit it";
 
 impl Sender {
     /// Also returns whether the journal has bodies of version 1.
@@ -128,6 +127,14 @@ impl Sender {
             ensure!(self.has_rows_of_version(latest_deadline_ms)?, OTHER_VERSION_MESSAGE);
         }
         Ok(Some((deadlines, marker)))
+    }
+
+    /// Whether the ledger lacks this file, and the journal has every row of the latest version. A file that only removes
+    /// rows is no version, and a copy that never had those rows must still run it.
+    pub async fn can_take_version(&self, registration: &Registration) -> Result<bool> {
+        let (deadlines, marker) = self.fetch_file_versions(registration, LookupPurpose::SignKnownBatch).await?;
+        let has_latest_rows = deadlines.last().map_or(Ok(true), |latest| self.has_rows_of_version(*latest))?;
+        Ok(has_latest_rows && !deadlines.contains(&marker.deadline_ms))
     }
 
     /// The `deadline_ms` of each later version's marker, in order, and the marker that makes this file the next one.

@@ -156,6 +156,10 @@ impl Sender {
         }
         let deadline_ms = compute_file_deadline(&self.rows);
         if !self.journal.lock().has_file_version(deadline_ms) {
+            let added_rows = self.journal.lock().list_unversioned_rows(&self.rows);
+            if !added_rows.is_empty() {
+                self.append_entry(Entry::VersionedRows(added_rows))?;
+            }
             self.append_entry(Entry::FileVersion(deadline_ms))?;
         }
         Ok(())

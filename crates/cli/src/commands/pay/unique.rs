@@ -71,8 +71,7 @@ impl Sender {
 
         let adds_rows = candidates.iter().any(|(_, index)| index.is_none());
         let pays_added_row = !self.arguments.cancel && self.has_added_row(orders.iter().map(|order| order.row));
-        let lacks_version = self.has_unrecorded_version()
-            && self.find_next_version(&registration, LookupPurpose::SignKnownBatch).await?.is_some();
+        let lacks_version = self.has_unrecorded_version() && self.can_take_version(&registration).await?;
         if (adds_rows || pays_added_row || lacks_version) && !self.journal.lock().get_attempts().is_empty() {
             self.check_removed_rows()?;
             match stored {
@@ -131,8 +130,7 @@ impl Sender {
 
     /// Whether an earlier release may have added a row of this file, which the ledger then has no version for.
     pub fn has_unrecorded_version(&self) -> bool {
-        let rows: HashSet<_> = self.journal.lock().get_versioned_attempts().iter().map(Attempt::get_row).collect();
-        !rows.is_empty() && self.rows.iter().any(|row| !rows.contains(row))
+        !self.journal.lock().list_unversioned_rows(&self.rows).is_empty()
     }
 
     /// Whether the first file lacks one of `rows`. If an earlier release added that row, a correction has not closed it.
