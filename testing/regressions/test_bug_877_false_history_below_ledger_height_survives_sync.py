@@ -1,6 +1,7 @@
-"""A state sync must not keep a false history whose newest stored block is below the ledger's height."""
+"""A state sync must not keep a false history that lacks the block at the height of the ledger or of the state."""
 
 import json
+import shutil
 
 import pytest
 
@@ -24,8 +25,34 @@ def store_false_history(cluster):
     return receipt
 
 
+def store_longer_false_history(cluster):
+    """The observer keeps no checkpoint, and only blocks on both sides of the true height. Return a false receipt."""
+    cluster.configure_nodes({"key_path": "validator.key", "data_dir": "false-data", "storage.retain_heights": None})
+    cluster.configure_nodes({"storage.retain_heights": None}, OBSERVER)
+    cluster.start_nodes(OBSERVER)
+    cluster.start_network()
+    cluster.wait_for_height(70, OBSERVER)
+    receipt = json.loads(cluster.run_command("transfer --from=1 --to=2 --amount=777 --json", machine="false"))
+    cluster.wait_for_height(1100, OBSERVER)
+    cluster.stop_processes(OBSERVER, *cluster.indexes)
+    for path in cluster.get_data_directory(OBSERVER).glob("blocks/*.log"):
+        if int(path.stem) not in (65, 129) and int(path.stem) < 1000:
+            path.unlink()
+    shutil.rmtree(cluster.get_data_directory(OBSERVER) / "checkpoints")
+    return receipt
+
+
 @pytest.mark.extended("needs idle cores, so that the observer stops within one segment")
 def test_bug_877_state_sync_excludes_a_false_history_below_the_ledger_height():
+    check_false_history(store_false_history)
+
+
+@pytest.mark.extended("takes two minutes")
+def test_bug_888_state_sync_excludes_a_false_history_that_ends_above_its_state():
+    check_false_history(store_longer_false_history)
+
+
+def check_false_history(store_history):
     with Cluster(interval_ms=50) as cluster:
         cluster.configure_nodes({"storage.checkpoint_interval": 4, "storage.retain_heights": 128})
         add_observer(cluster, OBSERVER)
@@ -37,7 +64,7 @@ def test_bug_877_state_sync_excludes_a_false_history_below_the_ledger_height():
             rotate_validator_key(cluster, index)
         cluster.wait_for_height(480, 0)
         cluster.stop_processes(*cluster.indexes)
-        path = f"/v1/transactions/{store_false_history(cluster)['id']}"
+        path = f"/v1/transactions/{store_history(cluster)['id']}"
 
         cluster.configure_nodes({"key_path": "next.key", "data_dir": "data", "storage.retain_heights": 128})
         cluster.start_network()

@@ -124,7 +124,7 @@ fn select_header(node: &Node, ledger: Option<&Ledger>, is_exempt: bool) -> Resul
         return Ok(None);
     }
     // After damage to the checkpoints, the block log is newer than the state.
-    let stored = read_newest_header(node)?.filter(|header| is_recent(node, header.time_ms));
+    let stored = read_newest_header(node, Height::MAX)?.filter(|header| is_recent(node, header.time_ms));
     let stored = stored.map(|header| TrustedHeader { height: header.height, block_hash: header.compute_hash() });
     match stored.into_iter().chain(unreached).max_by_key(|trusted| trusted.height) {
         None => Err(build_age_error(node, height)),
@@ -139,10 +139,11 @@ fn build_age_error(node: &Node, height: Height) -> anyhow::Error {
     )
 }
 
-fn read_newest_header(node: &Node) -> Result<Option<Header>> {
+fn read_newest_header(node: &Node, max_height: Height) -> Result<Option<Header>> {
     let archive = Archive::open(&node.config.data_dir, node.chain_id)?;
     // A damaged block reads as `None`.
-    let mut heights = archive.list_stored_heights().into_iter().flatten().rev();
+    let mut heights =
+        archive.list_stored_heights().into_iter().flatten().rev().skip_while(|height| *height > max_height);
     let newest = heights.find_map(|height| archive.read_block(height).transpose()).transpose()?;
     Ok(newest.map(|finalized| finalized.block.header.clone()))
 }
@@ -160,11 +161,9 @@ pub async fn confirm_stored_history(
     tip: Option<Header>,
     starting_point: Option<&StartingPoint>,
 ) -> Result<()> {
-    let Some(newest) = read_newest_header(node)? else { return Ok(()) };
+    let Some(newest) = read_newest_header(node, snapshot.tip.height)? else { return Ok(()) };
     // Blocks below the tip were confirmed only against it. The replay checks a block above the snapshot.
-    let is_newer = |header: &Header| {
-        header.height <= snapshot.tip.height && tip.as_ref().is_none_or(|tip| header.height > tip.height)
-    };
+    let is_newer = |header: &Header| tip.as_ref().is_none_or(|tip| header.height > tip.height);
     let header = Some(newest).filter(is_newer).or(tip);
     let is_unconfirmed = |header: &Header| !qledger_sync::is_signed_by_current_keys(header, &node.genesis, snapshot);
     let Some(header) = header.filter(is_unconfirmed) else { return Ok(()) };
@@ -272,7 +271,8 @@ pub struct StartingPoint {
 impl StartingPoint {
     pub fn new(node: &Node, ledger: Option<&Ledger>) -> Result<Self> {
         Ok(Self {
-            is_empty: ledger.is_none_or(|ledger| ledger.get_height() == 0) && read_newest_header(node)?.is_none(),
+            is_empty: ledger.is_none_or(|ledger| ledger.get_height() == 0)
+                && read_newest_header(node, Height::MAX)?.is_none(),
             epoch: ledger.map_or(0, |ledger| ledger.get_head().tip.registry.membership.epoch),
             time_ms: read_time_ms(),
         })

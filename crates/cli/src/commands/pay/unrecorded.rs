@@ -3,13 +3,17 @@
 use std::collections::{BTreeSet, HashSet};
 
 use anyhow::{Context, Result, bail};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use qledger_client::{CheckOptions, Payment, SentPayments};
 use qledger_schema::ReceiptView;
-use qledger_types::{Height, TransactionKind};
+use qledger_types::{AccountId, Height, TransactionKind};
 
 use super::attempt::Attempt;
 use super::batch::{Order, Registration, RowId};
 use super::sender::Sender;
+
+/// Each takes several round trips, also for an empty statement.
+const MAX_CONCURRENT_SEARCHES: usize = 32;
 
 impl Sender {
     /// Fails if a sender has paid a row of this batch that neither the file nor the journal has.
@@ -72,11 +76,17 @@ impl Sender {
             let mut orders = Order { row, generation: 0, unused_through: None }.list_generations();
             orders.any(|order| order.derive_reference(&self.batch_id) == receipt.reference).then_some(row)
         };
-        for from in BTreeSet::from_iter(known_rows.iter().map(|row| row.from)) {
+        let search_statement = |from: AccountId| async move {
             let inspect = |sent: &SentPayments| sent.list_receipts().find_map(find_row);
             let row = self.client.read_sent_payments(from, after_height, last_height, inspect).await;
-            if let Some(row) = row.with_context(|| format!("cannot read the statement of account {from}"))? {
-                return Ok(Some(row));
+            row.with_context(|| format!("cannot read the statement of account {from}"))
+        };
+        let senders = BTreeSet::from_iter(known_rows.iter().map(|row| row.from));
+        let searches = Vec::from_iter(senders.into_iter().map(search_statement));
+        let mut results = stream::iter(searches).buffer_unordered(MAX_CONCURRENT_SEARCHES);
+        while let Some(row) = results.try_next().await? {
+            if row.is_some() {
+                return Ok(row);
             }
         }
         Ok(None)
