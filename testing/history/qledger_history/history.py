@@ -66,7 +66,8 @@ class Command:
     def parse_output(self) -> Json:
         """The printed account or receipt. `transfer` nests the receipt that cancelled its reference."""
         document = json.loads(self.stdout or "{}")
-        parsed: Json = document.get("cancel", document)
+        cancel = document.get("cancel") if self.arguments.startswith("transfer") else None
+        parsed: Json = cancel if cancel and cancel.get("kind") == "cancel" else document
         return parsed
 
 
