@@ -34,8 +34,11 @@ def measure_settlement_s(cluster, index):
 
 
 @pytest.mark.extended("needs several cores and 4 GB")
-@pytest.mark.parametrize("sends_forwards", [False, pytest.param(True, marks=mark_known_bug(710))])
-def test_bug_710_transfers_settle_beside_a_lane_flood(sends_forwards):
+@pytest.mark.parametrize(
+    ("sends_forwards", "max_duration_s"),
+    [(False, None), (True, None), pytest.param(True, 5, marks=mark_known_bug(710))],
+)
+def test_bug_710_transfers_settle_beside_a_lane_flood(sends_forwards, max_duration_s):
     with Cluster(f"--window-limit={WINDOW_LIMIT}", interval_ms=1000) as cluster:
         # Forwards are then limited to the lane rate, as with the default window.
         cluster.configure_nodes({"replica.forward_transactions_per_second": 0})
@@ -61,3 +64,5 @@ def test_bug_710_transfers_settle_beside_a_lane_flood(sends_forwards):
         assert memory_mib <= MAX_MEMORY_MIB
         # The lower bound shows that the flood reached the nodes.
         assert WINDOW_LIMIT // 16 < backlog_count <= WINDOW_LIMIT // 2
+        with check_regression():
+            assert max_duration_s is None or duration_s <= max_duration_s

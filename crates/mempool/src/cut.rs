@@ -89,8 +89,11 @@ impl TipReports {
     /// Takes one batch from each lane in turn, so that a long backlog in one lane cannot starve the others.
     pub fn build_cut(&self, membership: &Membership, lanes: &Lanes, limits: CutLimits) -> Cut {
         let mut open_lanes = self.list_open_lanes(membership, lanes, limits);
-        // With more lanes than full batches in a block, a fixed order would starve the last ones.
-        open_lanes.sort_by_cached_key(|open| open.get_next_batch().map(|(_, entry)| entry.ordinal));
+        // With more lanes than full batches in a block, a fixed order would starve the last ones. A lane waits from its
+        // last inclusion, because the oldest batch is always that of the longest backlog.
+        open_lanes.sort_by_cached_key(|open| {
+            open.get_next_batch().map(|(_, entry)| (open.lane.last_inclusion.max((entry.ordinal, 0)), entry.ordinal))
+        });
         let reduced_limit = lanes.get_cut_limit().unbounded_shr(limits.failed_block_count);
         let cut_limit = reduced_limit.max(MAX_BATCH_TRANSACTIONS as u64).min(lanes.get_cut_limit());
         let (mut tips, mut capacity, mut is_full) = (BTreeMap::new(), cut_limit, false);

@@ -49,6 +49,8 @@ pub struct Lane {
     /// With their ordinals. They stay in the log, because a block that this node has not seen may include them.
     evicted: BTreeMap<LaneTip, u64>,
     pub(crate) next_eviction_ms: u64,
+    /// The last admitted ordinal and the count of finalized heights, when a block last included this lane.
+    pub(crate) last_inclusion: (u64, u64),
     /// Charged for every admitted transaction (C32).
     pub(crate) bucket: TokenBucket,
 }
@@ -66,6 +68,7 @@ impl Lane {
             proposed_tips: BTreeSet::new(),
             evicted: BTreeMap::new(),
             next_eviction_ms: 0,
+            last_inclusion: (0, 0),
             bucket: TokenBucket::default(),
         }
     }

@@ -14,6 +14,8 @@ use crate::{Ancestry, BatchEntry, Lane, LaneLimits, MAX_LANE_BATCHES, Orphans};
 const LANE_BURST_MS: u64 = 30 * 60 * 1000;
 const MAX_OWNER_BATCHES: u64 = MAX_LANE_BATCHES as u64 / 2;
 
+/// See [`Lanes::is_congested`].
+const FORWARD_BACKLOG_BLOCKS: u64 = 4;
 /// An eviction walks the whole lane, outside any work budget.
 const EVICTION_INTERVAL_MS: u64 = 1000;
 /// Before a restart, the node may have prevoted stored batches at up to this many heights above its durable tip.
@@ -52,6 +54,8 @@ pub enum CutError {
 pub struct Lanes {
     membership: Arc<Membership>,
     block_limit: u64,
+    /// `None` on a chain without a burst pool.
+    burst_credit: Option<u64>,
     lanes: Vec<Lane>,
     active_ids: Vec<ValidatorId>,
     limits: LaneLimits,
@@ -69,6 +73,10 @@ pub struct Lanes {
     stale_ordinal: u64,
 }
 
+fn find_burst_credit(registry: &Registry) -> Option<u64> {
+    (registry.has_consensus_version_2() && registry.membership.rules.is_some()).then(|| registry.get_burst_credit())
+}
+
 impl Lanes {
     /// `stored` are the durable batches from before a restart. They are exempt from the backlog quota.
     /// `fixed_limits` replace those of the chain, in tests.
@@ -81,6 +89,7 @@ impl Lanes {
         let mut lanes = Self {
             membership: Arc::clone(&registry.membership),
             block_limit: registry.get_block_limit(),
+            burst_credit: find_burst_credit(registry),
             lanes: registry.progress.lane_tips.iter().copied().map(Lane::new).collect(),
             active_ids: registry.membership.list_active().map(|(id, _)| id).collect(),
             limits: fixed_limits.unwrap_or_else(|| LaneLimits::from_membership(&registry.membership)),
@@ -247,6 +256,16 @@ impl Lanes {
         has_capacity
             && !is_below(headroom, 25, self.get_quota().burst_count)
             && is_below(lane.get_batch_count() as u64, 90, MAX_OWNER_BATCHES)
+    }
+
+    /// Whether the burst pool cannot settle the backlog, and `lane`, with `unsealed_count` more transactions, exceeds its
+    /// share of the next `FORWARD_BACKLOG_BLOCKS`. A lane's order is fixed, so forwards would delay its owner's clients.
+    /// A halt does not drain the pool, so forwards still spread its backlog over the lanes.
+    pub fn is_congested(&self, lane: ValidatorId, unsealed_count: u64) -> bool {
+        let held_count = self.get_lane(lane).map_or(0, Lane::get_transaction_count);
+        let share = self.divide_among_lanes(self.block_limit.saturating_mul(FORWARD_BACKLOG_BLOCKS));
+        self.burst_credit.is_some_and(|credit| self.backlog_count > credit.saturating_add(self.block_limit))
+            && held_count.saturating_add(unsealed_count) > share
     }
 
     /// The maximum length of an observer's forward: a quarter of a bucket, which an idle lane accepts (C27).
@@ -436,6 +455,9 @@ impl Lanes {
             .then(|| std::mem::replace(&mut self.stale_ordinal, self.last_ordinal));
         let mut orphans_by_lane = Vec::new();
         for ((id, lane), tip) in (0..).zip(&mut self.lanes).zip(&registry.progress.lane_tips) {
+            if lane.get_finalized() != *tip {
+                lane.last_inclusion = (self.last_ordinal, self.finalized_count);
+            }
             let mut orphans = lane.finalize_tip(*tip);
             if let Some(ordinal) = stale_ordinal {
                 orphans.certain.extend(lane.take_evicted_through(ordinal));
@@ -454,6 +476,7 @@ impl Lanes {
             self.set_membership(&registry.membership);
         }
         self.block_limit = registry.get_block_limit();
+        self.burst_credit = find_burst_credit(registry);
         self.backlog_count = self.lanes.iter().map(Lane::get_transaction_count).sum();
         orphans_by_lane
     }

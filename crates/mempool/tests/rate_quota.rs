@@ -220,6 +220,31 @@ fn full_backlog_in_one_lane_does_not_stop_forwards_to_the_others() {
 }
 
 #[test]
+fn test_bug_710_lane_is_congested_only_if_the_burst_pool_cannot_settle_the_backlog() {
+    for (burst_usage, expected) in [(None, false), (Some(0), false), (Some(1 << 21), true)] {
+        let mut fixture = Fixture::new(4, BACKLOG_LIMIT);
+        fixture.registry.progress.burst_usage = burst_usage;
+        fixture.set_window_limit(1 << 22);
+        fixture.add_transactions(0, 1 << 21);
+        assert_eq!([0, 1].map(|lane| fixture.lanes.is_congested(lane, 0)), [expected, false]);
+        assert_eq!(fixture.lanes.is_congested(1, 1 << 21), expected);
+    }
+}
+
+#[test]
+fn test_bug_710_full_batch_does_not_wait_for_an_older_backlog_of_another_lane() {
+    let mut fixture = Fixture::new(4, BACKLOG_LIMIT);
+    // The pool is empty, and each block has capacity for one full batch.
+    let burst_capacity = FULL_BATCH_COUNT * MAX_LIFETIME;
+    fixture.registry.progress.burst_usage = Some(burst_capacity);
+    fixture.set_window_limit(2 * burst_capacity);
+    fixture.add_transactions(0, 100 * FULL_BATCH_COUNT);
+    fixture.add_transactions(1, 2 * FULL_BATCH_COUNT);
+    (0..4).for_each(|_| assert_eq!(fixture.finalize_block(), FULL_BATCH_COUNT));
+    assert_eq!(fixture.count_held(1), 0);
+}
+
+#[test]
 fn limits_follow_the_window_limit_and_the_lifetime() {
     let mut membership = build_genesis(&[(0, 1)], Hash::ZERO, 1).build_membership();
     let default_limits = LaneLimits { backlog_count: 1 << 25, network_rate: 1 << 19, lane_bytes_per_second: 64 << 20 };

@@ -127,9 +127,10 @@ impl Sealer {
         let (quota, count) = (Quota::from_duration(sender_rate, burst_ms), forward.len() as u64);
         let is_accepted = self.compute_credit(view) > 0
             && self.has_forward_capacity(view, 0, forward)
-            && context
-                .validator
-                .is_some_and(|lane| lanes.compute_intake_capacity(lane) > self.count_queued().saturating_add(count))
+            && context.validator.is_some_and(|lane| {
+                lanes.compute_intake_capacity(lane) > self.count_queued().saturating_add(count)
+                    && !lanes.is_congested(lane, self.count_queued())
+            })
             && self.sender_buckets.entry(sender).or_default().try_charge_count(quota, context.now.monotonic_ms, count);
         if is_accepted {
             self.accept_transactions(view, forward);
