@@ -124,4 +124,4 @@ The 60 s limit of `test_api_overload.py` and the insertions of the test of bug 5
 - `test_bug_841_*` | writes an earlier result file first | slightly weaker: the start of any run rewrites it as `unknown`. Its exit status, message and balance are unchanged
 - `copy_pays_nothing_twice_*`, `uncommitted_tail_*`, the storage fixture, `test_bug_316_*` | as strict
 
-Not checked by another: `refuses_another_chain_or_version_*` uses format version 4 instead of 3, `test_bug_860_*` is extended, and the tests of bugs 701 and 877 lost their marks.
+Not checked by another: `history_of_former_keys_deceives_neither_verify_nor_audit` rotates only above the forged block, which its assertion of a saved conflict needs; `refuses_another_chain_or_version_*` uses format version 4 instead of 3, `test_bug_860_*` is extended, and the tests of bugs 701 and 877 lost their marks.

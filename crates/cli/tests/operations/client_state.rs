@@ -33,8 +33,11 @@ fn history_of_former_keys_deceives_neither_verify_nor_audit() {
     let workspace = Workspace::create();
     let mut devnet = workspace.start_devnet();
     workspace.run_command("transfer --from 1 --to 2 --amount 666 --receipt forged.json");
+    let forged_height = workspace.run_for_json("balance 2")["height"].as_u64().unwrap();
     restart_from_genesis(&workspace, &mut devnet);
     workspace.run_command("transfer --from 1 --to 2 --amount 5 --receipt early.json");
+    // A forged block above the rotation is refused too, but conflicts with no block of the same keys.
+    workspace.wait_for_blocks(forged_height);
 
     // Validator 0 holds over a third of the stake, so its rotation retires the genesis membership.
     workspace.run_command("key generate devnet/nodes/0/new.key");
