@@ -1,12 +1,39 @@
-# Bug 890: after a halt, some transfers that an observer accepted do not settle
+# Bug 890: transfers that an observer accepted are lost when their validator pauses
 
-**Open.** A model tester found it on 1472e4b. Nothing confirmed is lost, and a resend of the same bytes is safe.
+A model tester found it on 1472e4b. Of about 2M transfers that an observer accepted before and during a 12 s halt, 46,000 to 130,000 stayed `pending` although `backlog_count` was 0.
+Nothing confirmed was lost, and a resend settled them.
 
-**How it shows.** With `--window-limit=4194304`, an observer accepts about 2M transfers before and during a 12 s halt. `backlog_count` then reaches 0, but 66,000, 130,000 and 46,000 `pending` transfers were not debited (3 of 3).
-The last count stayed for 56 blocks. Whether they settle later is unknown. Through a validator, all 1,224,000 settled (one run).
+**Cause.** Validators answered only refusals. An observer forgot a forward after about 0.5 s if its receiver was still connected, but a paused validator stays connected for 3 s.
+The closed session then discarded its queue. A later refusal, or a full bulk queue, lost a forward in the same way.
 
-**Cause.** Not established. It is probably in the forwarding of an observer's intake.
+The halt and the overload were not needed, and 04284e4 has the bug. With the default window and 16,000 transfers/s, and validator 0 paused for 12 s (measured, one run each):
 
-**A wrong guess.** All transfers settled on 8074141 (one run), so the fix of bug 710 was suspected and withdrawn. But 07e1704, which precedes that fix, left 96,000 (one run), and the fix was restored.
+| Build | Accepted | Missing after 24 s | Submitted, after the pause began |
+|---|--:|--:|---|
+| 04284e4 | 246,000 | 16,000 | 1.2 to 2.1 s |
+| a615e57 | 246,000 | 10,000 | 1.6 to 2.1 s |
+| Fixed | NEW | |
 
-**Test.** `testing/regressions/test_bug_890_*`, an extended expected failure.
+The session closed after 3.2 s. The missing ids were those of the balance's deficit, and a resend settled exactly those.
+
+**Fix.** A validator answers each forward of an observer. The observer holds a forward until its acceptance and one deadline more, and repeats it after a refusal,
+a disconnection, or 2 s without any answer (C27). A validator that has not caught up refuses.
+
+**The same mistake elsewhere.**
+
+| Handover | Result |
+|---|---|
+| A state sync replaces the replica | It dropped the intake in memory, such as all that an isolated validator held. Reproduced, and fixed: the next replica gets it |
+| A removed or rotated validator's last forwards and unsent batches | They were forgotten once it was an observer (by reading). It now forwards them again |
+| A validator's forward | It is tracked until a block includes it |
+| A lane owner's restart | Its batches are on disk, and a stop sends the intake first |
+| A crash, or a primary that loses its signer for good | Intake in memory needs a resend. Only a receipt promises durability (P2) |
+
+**Options.** Holding each forward until its receipt would cover a validator's later crash too, but needs the whole backlog of a halt in the observer's memory.
+A fixed timeout per forward would send everything twice on a slow link.
+
+**A wrong guess.** All transfers settled on 8074141 in one run, so the fix of bug 710 was withdrawn for a while. The loss depends on which validator is active in the seconds of the pause.
+
+**Cost.** One small message per forward of an observer. A paused validator that resumes may seal a forward that was repeated, and the replay window skips the copy. Not timed.
+
+**Test.** `test_bug_890_*` in `testing/regressions`, and in `crates/replica/tests/protocol/forward_limits.rs` and `forwarding.rs`.

@@ -42,8 +42,8 @@ impl PendingForwards {
     }
 
     /// The transactions that no held batch contains yet.
-    pub fn count_unsealed(&self) -> u64 {
-        self.sent.values().flatten().map(|forward| forward.transactions.len() as u64).sum()
+    pub fn list_unsealed(&self) -> impl Iterator<Item = &Records<Transaction>> {
+        self.sent.values().flatten().map(|forward| &forward.transactions)
     }
 
     /// The earliest deadline of any lane's oldest unsealed forward, with that lane.

@@ -29,6 +29,10 @@ impl SealQueue {
         self.transaction_count
     }
 
+    pub fn take_all(&mut self) -> Vec<Transaction> {
+        std::mem::take(self).payloads.iter().flat_map(|payload| payload.iter().copied()).collect()
+    }
+
     /// At most `max_count` transactions, or one bulk or group if that is more.
     pub fn pop_payload(&mut self, max_count: usize) -> Option<Records<Transaction>> {
         let mut payload = self.payloads.pop_front()?;

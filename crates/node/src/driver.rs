@@ -1,4 +1,4 @@
-//! The replica thread. It outlives each replica, so that it can tell the next one which peers are connected.
+//! The replica thread. It outlives each replica, so that it can pass the connected peers and the intake to the next one.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -7,6 +7,7 @@ use anyhow::Result;
 use crossbeam_channel::{Receiver, Select};
 use qledger_replica::Event;
 use qledger_types::PublicKey;
+use tokio::sync::OwnedSemaphorePermit;
 
 use crate::inbox::{InboxReceivers, Input};
 use crate::node::Node;
@@ -24,14 +25,23 @@ struct Driver {
     local_events: Receiver<Event>,
     session: Option<ReplicaSession>,
     connected_peers: BTreeSet<PublicKey>,
+    /// Accepted transactions that wait for the next replica. The permits keep them within the inbox's limit.
+    held_intake: Vec<(Event, Option<OwnedSemaphorePermit>)>,
     consecutive_control_count: u32,
 }
 
 /// Runs until a fatal error, after which nothing more is signed.
 pub fn run_driver(node: Arc<Node>, receivers: InboxReceivers) {
     let (local_events, connected_peers) = (crossbeam_channel::never(), BTreeSet::new());
-    let mut driver =
-        Driver { node, receivers, local_events, session: None, connected_peers, consecutive_control_count: 0 };
+    let mut driver = Driver {
+        node,
+        receivers,
+        local_events,
+        session: None,
+        connected_peers,
+        held_intake: Vec::new(),
+        consecutive_control_count: 0,
+    };
     loop {
         if let Err(error) = driver.process_next() {
             return driver.node.report_failure(&error);
@@ -102,6 +112,10 @@ impl Driver {
                 self.node.waiting_reads.refuse_all();
                 Ok(())
             }
+            (Input::Event(event @ Event::Intake(_), permit), None) => {
+                self.held_intake.push((event, permit));
+                Ok(())
+            }
             (Input::Event(..) | Input::Call(_), None) => Ok(()),
             (Input::StartReplica(ledger, sync_commands), _) => {
                 let (sender, receiver) = crossbeam_channel::unbounded();
@@ -110,11 +124,18 @@ impl Driver {
                 let session =
                     self.session.insert(ReplicaSession::start(self.node.clone(), ledger, sender, sync_commands)?);
                 crate::dispute_file::restore_disputes(&self.node, &membership, &mut session.replica);
-                self.connected_peers.iter().try_for_each(|peer| session.process_event(Event::PeerConnected(*peer)))
+                self.connected_peers.iter().try_for_each(|peer| session.process_event(Event::PeerConnected(*peer)))?;
+                self.held_intake.drain(..).try_for_each(|(event, _permit)| session.process_event(event))
             }
             (Input::StopReplica(acknowledgement), _) => {
-                self.local_events = crossbeam_channel::never();
-                self.session = None;
+                let local_events = std::mem::replace(&mut self.local_events, crossbeam_channel::never());
+                let resubmitted =
+                    local_events.try_iter().filter(|event| matches!(event, Event::Intake(_) | Event::Resubmitted(_)));
+                self.held_intake.extend(resubmitted.map(|event| (event, None)));
+                if let Some(mut session) = self.session.take() {
+                    let unsent = session.replica.take_unsent_transactions();
+                    self.held_intake.push((Event::Intake(unsent[..].into()), None));
+                }
                 let _ = acknowledgement.send(());
                 Ok(())
             }

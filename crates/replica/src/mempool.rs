@@ -5,6 +5,7 @@ mod cuts;
 mod fetching;
 mod forwarding;
 mod isolation;
+mod observer_forwards;
 mod pacing;
 mod relaying;
 mod repair;
@@ -139,6 +140,16 @@ impl Mempool {
         self.count_unsealed().saturating_add(self.sealer.count_unsynced())
     }
 
+    /// Removes the transactions of [`Self::count_unsent`].
+    pub fn take_unsent(&mut self) -> Vec<Transaction> {
+        let mut transactions = self.sealer.take_queued();
+        std::mem::take(&mut self.forwarder)
+            .list_unsealed()
+            .for_each(|unsealed| transactions.extend_from_slice(unsealed));
+        transactions.extend(self.isolation.take_held());
+        transactions
+    }
+
     fn count_unsealed(&self) -> u64 {
         self.count_unrouted().saturating_add(self.sealer.count_queued())
     }
@@ -166,7 +177,7 @@ impl Mempool {
             Message::Lane(LaneMessage::Head(head)) => estimate_head_cost(*head),
             Message::Lane(LaneMessage::HeaderRequest { header_count, .. }) => (header_count / 32).clamp(1, 32),
             Message::Lane(LaneMessage::Headers(headers)) => (headers.len() / 32) as u32,
-            Message::Lane(LaneMessage::ForwardRefusal(_)) => 2,
+            Message::Lane(LaneMessage::ForwardRefusal(_) | LaneMessage::ForwardAcceptance(_)) => 2,
             // It may start a walk of the own lane, and is sent only once per connection.
             Message::Lane(LaneMessage::HeldHead(_)) => 32,
             Message::Lane(LaneMessage::QuotaReport(report)) => report.len() as u32,
@@ -285,6 +296,7 @@ impl Mempool {
             LaneMessage::ForwardRefusal(first_id) => {
                 self.forwarder.receive_refusal(context, &mut self.sealer, sender, first_id)
             }
+            LaneMessage::ForwardAcceptance(first_id) => self.forwarder.receive_acceptance(view, sender, first_id),
         }
     }
 
@@ -298,16 +310,18 @@ impl Mempool {
     ) {
         let view = View::new(context, &self.lanes, &self.load);
         let Some(first) = forward.first() else { return };
-        match context.peers.get_validator_id(&peer) {
-            Some(sender) if self.sealer.try_accept_forward(view, sender, forward) => {}
-            None if self.sealer.has_forward_capacity(view, self.count_unrouted(), forward) => {
-                self.add_intake(context, forward)
+        let build_answer = match context.peers.get_validator_id(&peer) {
+            // The batch is the answer.
+            Some(sender) if self.sealer.try_accept_forward(view, sender, forward) => return,
+            None if self.sealer.is_caught_up
+                && self.sealer.has_forward_capacity(view, self.count_unrouted(), forward) =>
+            {
+                self.add_intake(context, forward);
+                LaneMessage::ForwardAcceptance
             }
-            _ => {
-                let first_id = first.body.compute_id(&context.chain_id);
-                outbox.send_message(peer, Message::Lane(LaneMessage::ForwardRefusal(first_id)));
-            }
-        }
+            _ => LaneMessage::ForwardRefusal,
+        };
+        outbox.send_message(peer, Message::Lane(build_answer(first.body.compute_id(&context.chain_id))));
     }
 
     pub fn serve_batches(&self, outbox: &mut Outbox, peer: PublicKey, request: &BatchRequest) {
@@ -474,6 +488,7 @@ impl Mempool {
 
     pub fn record_disconnection(&mut self, context: &Context) {
         self.isolation.record_disconnection(context);
+        self.forwarder.record_disconnection(context);
     }
 
     /// A round or a connection has started, so the proposers may lack the own head and report.

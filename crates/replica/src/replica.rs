@@ -11,7 +11,7 @@ mod swaps;
 
 use std::sync::Arc;
 
-use qledger_types::{Declaration, Message, Operation, Rejoin, Signed, SwapState};
+use qledger_types::{Declaration, Message, Operation, Rejoin, Signed, SwapState, Transaction};
 
 use crate::block_sync::BlockSync;
 use crate::budgets::Budgets;
@@ -158,6 +158,11 @@ impl Replica {
     /// The accepted transactions that would be lost if the node stopped now.
     pub fn count_unsent_transactions(&self) -> u64 {
         self.mempool.count_unsent()
+    }
+
+    /// Removes the transactions of [`Self::count_unsent_transactions`], for the replica that follows a state sync.
+    pub fn take_unsent_transactions(&mut self) -> Vec<Transaction> {
+        self.mempool.take_unsent()
     }
 
     /// Checks that `declaration` is a new swap of this node's validator.

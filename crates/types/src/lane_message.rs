@@ -49,6 +49,8 @@ pub enum LaneMessage {
     /// The batches of `lane` up to `sequence`, which the membership of `epoch` has cleared, are in the sender's intake,
     /// or in that of two other validators.
     Takeover { lane: ValidatorId, epoch: u64, sequence: u64 },
+    /// The sender has taken the observer's forward that starts with this transaction as its own intake.
+    ForwardAcceptance(TransactionId),
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

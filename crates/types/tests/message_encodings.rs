@@ -112,6 +112,7 @@ fn list_lane_messages() -> Vec<Message> {
         Message::Lane(LaneMessage::ForwardRefusal(transactions[0].body.compute_id(&CHAIN_ID))),
         Message::Lane(LaneMessage::HeldHead(LANE_TIP)),
         Message::Lane(LaneMessage::Takeover { lane: VALIDATOR, epoch: 0x24, sequence: 0x21 }),
+        Message::Lane(LaneMessage::ForwardAcceptance(transactions[0].body.compute_id(&CHAIN_ID))),
         Message::Probe(Probe::Ping { sent_ms: 0x23 }),
         Message::Probe(Probe::Pong { sent_ms: 0x23 }),
         Message::Batch(Arc::new(batch)),

@@ -10,6 +10,7 @@ use qledger_types::{
 };
 
 use super::View;
+use super::observer_forwards::ObserverForwards;
 use super::pacing::{MAX_ROUND_TRIP_MS, MAX_SEAL_INTERVAL_MS};
 use super::resends::Resends;
 use super::sealing::{Sealer, build_bandwidth_quota};
@@ -51,6 +52,7 @@ pub(super) struct Forwarder {
     intake: Vec<Transaction>,
     intake_load: LoadMeter,
     pub pending: PendingForwards,
+    observer_forwards: ObserverForwards,
     receivers: BTreeMap<ValidatorId, Receiver>,
     resends: Resends,
     next_forward_ms: u64,
@@ -72,7 +74,16 @@ impl Forwarder {
     }
 
     pub fn count_unsealed(&self) -> u64 {
-        self.pending.count_unsealed().saturating_add(self.intake.len() as u64)
+        self.list_unsealed().map(|transactions| transactions.len() as u64).sum()
+    }
+
+    pub fn list_unsealed(&self) -> impl Iterator<Item = &[Transaction]> {
+        let forwards = self.pending.list_unsealed().chain(self.observer_forwards.list_forwards());
+        forwards.map(|forward| &forward[..]).chain([&self.intake[..]])
+    }
+
+    pub fn record_disconnection(&mut self, context: &Context) {
+        self.intake.extend(self.observer_forwards.take_disconnected(context));
     }
 
     fn is_avoided(&self, context: &Context, lane: ValidatorId) -> bool {
@@ -101,7 +112,7 @@ impl Forwarder {
         // The owner may notice a halt first.
         let may_be_halted =
             context.now.monotonic_ms.saturating_sub(context.finalized_at_ms) >= context.get_halt_age_ms() / 2;
-        // An observer waits only for a refusal or a disconnection, which costs no latency.
+        // For an observer it is the retention of an accepted forward, which costs no latency.
         let round_trip_ms = context.validator.and(view.get_round_trip_ms(lane)).unwrap_or(MAX_ROUND_TRIP_MS);
         (margin_ms.saturating_mul(1 << (backoff_ms.saturating_sub(1) / BACKOFF_HALF_LIFE_MS)))
             .saturating_add(if may_be_halted { MAX_SEAL_INTERVAL_MS } else { pacing.seal_interval_ms })
@@ -117,11 +128,12 @@ impl Forwarder {
             && outbox.timers.poll_timer(Timer::ForwardTimeout, deadline_ms)
         {
             let forwards = self.pending.take_unsealed(lane);
-            // An observer receives no batches. A connected validator that has not refused has taken over.
-            if context.validator.is_some() || view.get_round_trip_ms(lane).is_none() {
-                forwards.iter().for_each(|forward| sealer.push_transactions(&forward.transactions));
-                self.record_missed_deadline(context, lane);
-            }
+            forwards.iter().for_each(|forward| sealer.push_transactions(&forward.transactions));
+            self.record_missed_deadline(context, lane);
+        }
+        for (lane, forward) in self.observer_forwards.take_timed_out(outbox) {
+            self.resends.suspect_lane(now_ms, lane);
+            self.intake.extend_from_slice(&forward);
         }
         if context.validator.is_none() {
             self.intake.extend(sealer.take_queued());
@@ -140,10 +152,16 @@ impl Forwarder {
         first_id: TransactionId,
     ) {
         let is_first = |first: &Transaction| first.body.compute_id(&context.chain_id) == first_id;
-        if let Some(forward) = self.pending.take_refused(lane, is_first) {
+        let forward = self.pending.take_refused(lane, is_first).map(|forward| forward.transactions);
+        if let Some(forward) = forward.or_else(|| self.observer_forwards.take_answered(context, lane, first_id)) {
             self.avoid_lane(context, lane, REFUSAL_AVOIDANCE_MS);
-            sealer.push_transactions(&forward.transactions);
+            sealer.push_transactions(&forward);
         }
+    }
+
+    pub fn receive_acceptance(&mut self, view: View, lane: ValidatorId, first_id: TransactionId) {
+        let retention_ms = self.compute_timeout_ms(view, lane);
+        self.observer_forwards.record_acceptance(view.context, lane, first_id, retention_ms);
     }
 
     fn route_intake(&mut self, view: View, outbox: &mut Outbox, sealer: &mut Sealer) {
@@ -164,9 +182,11 @@ impl Forwarder {
             }
             let quota = build_bandwidth_quota(view.pacing.bandwidth_rate / 2);
             self.receivers.entry(lane).or_default().bucket.charge_count(quota, now_ms, part.len() as u64);
-            let deadline_ms = outbox.timers.start_timer(Timer::ForwardTimeout, self.compute_timeout_ms(view, lane));
-            self.pending.add_forward(lane, SentForward { transactions: part.into(), deadline_ms });
-            if context.validator.is_none() {
+            if context.validator.is_some() {
+                let deadline_ms = outbox.timers.start_timer(Timer::ForwardTimeout, self.compute_timeout_ms(view, lane));
+                self.pending.add_forward(lane, SentForward { transactions: part.into(), deadline_ms });
+            } else {
+                self.observer_forwards.add_forward(context, outbox, lane, part);
                 self.resends.record_forward(lane, part);
             }
             outbox.send_message(context.get_key(lane), Message::Forward(part.into()));

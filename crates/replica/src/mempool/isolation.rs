@@ -56,6 +56,12 @@ impl Isolation {
         self.deferred.get_count().saturating_add(self.live.len() as u64)
     }
 
+    pub fn take_held(&mut self) -> Vec<Transaction> {
+        let mut transactions = self.deferred.take_all();
+        transactions.append(&mut self.live);
+        transactions
+    }
+
     pub fn record_disconnection(&mut self, context: &Context) {
         self.is_isolated = is_isolated(context);
     }

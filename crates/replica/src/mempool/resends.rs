@@ -1,4 +1,4 @@
-//! An observer sees no batches, so a client's resend is its only sign that a validator dropped a forward (C27).
+//! An observer sees no batches, so a client's resend is its only sign that a validator dropped an accepted forward (C27).
 
 use std::collections::BTreeMap;
 
@@ -34,9 +34,13 @@ impl Resends {
     pub fn inspect_intake(&mut self, now_ms: u64, transactions: &[Transaction]) {
         for key in list_keys(transactions) {
             if let Some(lane) = self.receivers.iter().find_map(|receivers| receivers.get(&key)) {
-                self.suspicion_ends_ms.insert(*lane, now_ms.saturating_add(SUSPICION_MS));
+                self.suspect_lane(now_ms, *lane);
             }
         }
+    }
+
+    pub fn suspect_lane(&mut self, now_ms: u64, lane: ValidatorId) {
+        self.suspicion_ends_ms.insert(lane, now_ms.saturating_add(SUSPICION_MS));
     }
 
     /// Lanes are ranked by this, and never excluded, because a backlog also causes resends.

@@ -81,13 +81,12 @@ impl Sealer {
         self.queue.push_transactions(transactions);
     }
 
-    /// Empties the queue of a node that has no lane.
+    /// Removes all transactions that no peer has been sent, because this replica will send no more batches.
     pub fn take_queued(&mut self) -> Vec<Transaction> {
-        self.unsent.clear();
-        let mut transactions = self.unsigned_payload.take().map_or_else(Vec::new, |payload| payload.to_vec());
-        while let Some(payload) = self.queue.pop_payload(MAX_BATCH_TRANSACTIONS) {
-            transactions.extend_from_slice(&payload);
-        }
+        let mut transactions = Vec::new();
+        self.unsent.drain(..).for_each(|(_, batch)| transactions.extend_from_slice(batch.get_transactions()));
+        transactions.extend(self.unsigned_payload.take().iter().flat_map(|payload| payload.iter().copied()));
+        transactions.extend(self.queue.take_all());
         transactions
     }
 

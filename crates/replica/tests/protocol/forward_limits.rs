@@ -1,9 +1,9 @@
 //! No forward, whatever its length, uses the capacity that a lane keeps for its owner's clients (C27, C32).
 
 use qledger_replica::{Effect, Event};
-use qledger_types::{LaneMessage, MAX_BATCH_TRANSACTIONS, Message, Records, Transaction, ValidatorId};
+use qledger_types::{LaneMessage, MAX_BATCH_TRANSACTIONS, Message, Records, Transaction, TransactionId, ValidatorId};
 
-use crate::fixture::{Fixture, Options, build_limited_settings, get_validator_key};
+use crate::fixture::{CHAIN_ID, Fixture, Options, build_limited_settings, get_validator_key};
 
 /// Not in the genesis membership.
 const OBSERVER: ValidatorId = 9;
@@ -61,20 +61,110 @@ fn observer_splits_its_intake_into_forwards_that_an_idle_lane_accepts() {
     assert_eq!(deliver_forward(OBSERVER, forward_lengths.into_iter().max().unwrap()), (true, 750));
 }
 
+/// The receivers of the forwards since the previous call.
+fn take_receivers(observer: &mut Fixture) -> Vec<ValidatorId> {
+    let membership = observer.tip.registry.membership.clone();
+    observer.take_effects(|effect| match effect {
+        Effect::Send { peer, message: Message::Forward(_) } => membership.find_by_key(&peer),
+        _ => None,
+    })
+}
+
+fn deliver_answer(observer: &mut Fixture, sender: ValidatorId, build_answer: fn(TransactionId) -> LaneMessage) {
+    observer.deliver_message(sender, Message::Lane(build_answer(build_transactions(1)[0].body.compute_id(&CHAIN_ID))));
+}
+
+/// An observer that has sent one forward to validator 3.
+fn boot_forwarding_observer() -> Fixture {
+    let mut observer = boot_node(OBSERVER);
+    observer.deliver_message(3, Message::Probe(qledger_types::Probe::Pong { sent_ms: 0 }));
+    observer.deliver_event(Event::Intake(build_transactions(10)));
+    assert_eq!(take_receivers(&mut observer), [3]);
+    observer
+}
+
+#[test]
+fn test_bug_890_observer_repeats_an_unanswered_forward_to_another_validator() {
+    let mut observer = boot_forwarding_observer();
+    observer.advance_time(2500);
+    let [receiver @ 0..3] = take_receivers(&mut observer)[..] else { panic!("expected one repetition") };
+    deliver_answer(&mut observer, receiver, LaneMessage::ForwardAcceptance);
+    observer.advance_time(10_000);
+    assert_eq!((take_receivers(&mut observer), observer.replica.count_unsent_transactions()), (vec![], 0));
+}
+
+#[test]
+fn test_bug_890_observer_repeats_a_forward_after_a_late_refusal() {
+    let mut observer = boot_forwarding_observer();
+    observer.advance_time(1500);
+    deliver_answer(&mut observer, 3, LaneMessage::ForwardRefusal);
+    assert_eq!(take_receivers(&mut observer).len(), 1);
+}
+
+#[test]
+fn test_bug_890_observer_repeats_a_forward_after_a_reconnection_of_its_receiver() {
+    for is_accepted in [false, true] {
+        let mut observer = boot_forwarding_observer();
+        observer.advance_time(100);
+        if is_accepted {
+            deliver_answer(&mut observer, 3, LaneMessage::ForwardAcceptance);
+        }
+        observer.deliver_event(Event::PeerDisconnected(get_validator_key(3)));
+        observer.deliver_event(Event::PeerConnected(get_validator_key(3)));
+        observer.advance_time(1000);
+        assert_eq!(take_receivers(&mut observer).len(), 1);
+    }
+}
+
+#[test]
+fn observer_repeats_no_forward_while_a_slow_validator_answers() {
+    let mut observer = boot_forwarding_observer();
+    for byte in 2..5 {
+        let transactions = Records::<Transaction>::from_bytes(vec![byte; size_of::<Transaction>()]).unwrap();
+        observer.advance_time(10);
+        observer.deliver_event(Event::Intake(transactions));
+    }
+    let first_ids = observer.take_effects(|effect| match effect {
+        Effect::Send { message: Message::Forward(forward), .. } => Some(forward[0].body.compute_id(&CHAIN_ID)),
+        _ => None,
+    });
+    deliver_answer(&mut observer, 3, LaneMessage::ForwardAcceptance);
+    for first_id in first_ids {
+        observer.advance_time(1900);
+        observer.deliver_message(3, Message::Lane(LaneMessage::ForwardAcceptance(first_id)));
+    }
+    observer.advance_time(10_000);
+    assert!(take_receivers(&mut observer).is_empty());
+}
+
+#[test]
+fn test_bug_890_validator_accepts_an_observers_forward_only_once_it_has_caught_up() {
+    let mut receiver = boot_node(0);
+    receiver.deliver_event(Event::PeerConnected(get_validator_key(OBSERVER)));
+    for is_caught_up in [false, true] {
+        receiver.deliver_message(OBSERVER, Message::Forward(build_transactions(10)));
+        let answers = receiver.take_effects(|effect| match effect {
+            Effect::Send { message: Message::Lane(LaneMessage::ForwardAcceptance(_)), .. } => Some(true),
+            Effect::Send { message: Message::Lane(LaneMessage::ForwardRefusal(_)), .. } => Some(false),
+            _ => None,
+        });
+        assert_eq!(answers, [is_caught_up]);
+        receiver.complete_recovery();
+    }
+}
+
 #[test]
 fn test_bug_866_observer_forwards_a_resend_to_another_validator_than_the_nearest() {
     let mut observer = boot_node(OBSERVER);
     observer.deliver_message(3, Message::Probe(qledger_types::Probe::Pong { sent_ms: 0 }));
     let forward_transaction = |_| {
         observer.deliver_event(Event::Intake(build_transactions(1)));
+        let [receiver] = take_receivers(&mut observer)[..] else { panic!("expected one forward") };
+        deliver_answer(&mut observer, receiver, LaneMessage::ForwardAcceptance);
         observer.advance_time(5000);
-        let select_receiver = |effect| match effect {
-            Effect::Send { peer, message: Message::Forward(_) } => Some(peer),
-            _ => None,
-        };
-        observer.take_effects(select_receiver)[0]
+        receiver
     };
     let receivers = Vec::from_iter((0..5).map(forward_transaction));
-    assert_eq!([receivers[0], receivers[4]], [crate::fixture::get_validator_key(3); 2]);
+    assert_eq!([receivers[0], receivers[4]], [3; 2]);
     assert_eq!(std::collections::BTreeSet::from_iter(receivers).len(), 4);
 }

@@ -174,6 +174,19 @@ fn isolated_validator_defers_its_intake_and_releases_it_gradually() {
 }
 
 #[test]
+fn test_bug_890_replica_returns_its_forwarded_unsynced_and_deferred_intake() {
+    let mut fixture = boot_entry_node(VALIDATOR_COUNT);
+    fixture.deliver_message(1, Message::Forward(build_transactions(200)));
+    fixture.advance_time(250);
+    assert_eq!(take_routed(&mut fixture).sealed_count, 200);
+    submit_and_forward(&mut fixture);
+    (1..VALIDATOR_COUNT).for_each(|id| fixture.deliver_event(Event::PeerDisconnected(get_validator_key(id))));
+    fixture.deliver_event(Event::Intake(build_transactions(3000)));
+    assert_eq!(fixture.replica.take_unsent_transactions().len(), 3210);
+    assert_eq!(fixture.replica.count_unsent_transactions(), 0);
+}
+
+#[test]
 fn membership_change_that_ends_an_isolation_releases_the_intake() {
     let mut fixture = boot_entry_node(VALIDATOR_COUNT);
     let far_keys = (1..VALIDATOR_COUNT).filter(|id| id % 4 > 0).map(get_validator_key);
