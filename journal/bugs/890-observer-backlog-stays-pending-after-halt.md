@@ -12,9 +12,9 @@ The halt and the overload were not needed, and 04284e4 has the bug. With the def
 |---|--:|--:|---|
 | 04284e4 | 246,000 | 16,000 | 1.2 to 2.1 s |
 | a615e57 | 246,000 | 10,000 | 1.6 to 2.1 s |
-| Fixed | NEW | |
+| Fixed | 242,000 | 0 | |
 
-The session closed after 3.2 s. The missing ids were those of the balance's deficit, and a resend settled exactly those.
+The session closed after 3.2 s. A lookup by resend found exactly the missing count `pending`, and the balance was then right.
 
 **Fix.** A validator answers each forward of an observer. The observer holds a forward until its acceptance and one deadline more, and repeats it after a refusal,
 a disconnection, or 2 s without any answer (C27). A validator that has not caught up refuses.
