@@ -12,7 +12,6 @@ from devnet_process import find_program
 from mock_validators import CORRECT_INDEXES, FAULTY_INDEX
 from polling import poll_until
 from process_faults import read_anonymous_mib
-from regression import check_regression, mark_known_bug
 
 WINDOW_LIMIT = 1 << 22
 FLOOD_S, RESULT_TIMEOUT_S = 90, 30
@@ -28,16 +27,12 @@ def measure_settlement_s(cluster, index):
         outcomes.append(submit_transactions(cluster, index, [transaction], wait_ms=1000)[0].outcome)
         return outcomes[-1] == "settled"
 
-    with check_regression():
-        assert poll_until(submit_transfer, RESULT_TIMEOUT_S), (index, Counter(outcomes), cluster.get_height(index))
+    assert poll_until(submit_transfer, RESULT_TIMEOUT_S), (index, Counter(outcomes), cluster.get_height(index))
     return time.monotonic() - start_time
 
 
 @pytest.mark.extended("needs several cores and 4 GB")
-@pytest.mark.parametrize(
-    ("sends_forwards", "max_duration_s"),
-    [(False, None), (True, None), pytest.param(True, 5, marks=mark_known_bug(710))],
-)
+@pytest.mark.parametrize(("sends_forwards", "max_duration_s"), [(False, None), (True, 5)])
 def test_bug_710_transfers_settle_beside_a_lane_flood(sends_forwards, max_duration_s):
     with Cluster(f"--window-limit={WINDOW_LIMIT}", interval_ms=1000) as cluster:
         # Forwards are then limited to the lane rate, as with the default window.
@@ -64,5 +59,4 @@ def test_bug_710_transfers_settle_beside_a_lane_flood(sends_forwards, max_durati
         assert memory_mib <= MAX_MEMORY_MIB
         # The lower bound shows that the flood reached the nodes.
         assert WINDOW_LIMIT // 16 < backlog_count <= WINDOW_LIMIT // 2
-        with check_regression():
-            assert max_duration_s is None or duration_s <= max_duration_s
+        assert max_duration_s is None or duration_s <= max_duration_s

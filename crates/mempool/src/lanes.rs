@@ -15,7 +15,7 @@ const LANE_BURST_MS: u64 = 30 * 60 * 1000;
 const MAX_OWNER_BATCHES: u64 = MAX_LANE_BATCHES as u64 / 2;
 
 /// See [`Lanes::is_congested`].
-const FORWARD_BACKLOG_BLOCKS: u64 = 4;
+const FORWARD_BACKLOG_BLOCKS: u64 = 2;
 /// An eviction walks the whole lane, outside any work budget.
 const EVICTION_INTERVAL_MS: u64 = 1000;
 /// Before a restart, the node may have prevoted stored batches at up to this many heights above its durable tip.
@@ -259,11 +259,11 @@ impl Lanes {
     }
 
     /// Whether the burst pool cannot settle the backlog, and `lane`, with `unsealed_count` more transactions, exceeds its
-    /// share of the next `FORWARD_BACKLOG_BLOCKS`. A lane's order is fixed, so forwards would delay its owner's clients.
+    /// share of `FORWARD_BACKLOG_BLOCKS` refills. A lane's order is fixed, so forwards would delay its owner's clients.
     /// A halt does not drain the pool, so forwards still spread its backlog over the lanes.
     pub fn is_congested(&self, lane: ValidatorId, unsealed_count: u64) -> bool {
         let held_count = self.get_lane(lane).map_or(0, Lane::get_transaction_count);
-        let share = self.divide_among_lanes(self.block_limit.saturating_mul(FORWARD_BACKLOG_BLOCKS));
+        let share = self.divide_among_lanes(self.membership.get_burst_refill().saturating_mul(FORWARD_BACKLOG_BLOCKS));
         self.burst_credit.is_some_and(|credit| self.backlog_count > credit.saturating_add(self.block_limit))
             && held_count.saturating_add(unsealed_count) > share
     }

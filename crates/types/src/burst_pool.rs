@@ -9,7 +9,7 @@ impl Membership {
     }
 
     /// What each height adds to the pool: its share of the other half.
-    fn get_burst_refill(&self) -> u64 {
+    pub fn get_burst_refill(&self) -> u64 {
         self.get_burst_capacity() / self.get_window_heights()
     }
 }

@@ -127,8 +127,8 @@ impl Sealer {
         let is_accepted = self.compute_credit(view) > 0
             && self.has_forward_capacity(view, 0, forward)
             && context.validator.is_some_and(|lane| {
-                lanes.compute_intake_capacity(lane) > self.count_queued().saturating_add(count)
-                    && !lanes.is_congested(lane, self.count_queued())
+                let unsealed_count = self.count_queued().saturating_add(count);
+                lanes.compute_intake_capacity(lane) > unsealed_count && !lanes.is_congested(lane, unsealed_count)
             })
             && self.sender_buckets.entry(sender).or_default().try_charge_count(quota, context.now.monotonic_ms, count);
         if is_accepted {

@@ -1,7 +1,13 @@
 //! No forward, whatever its length, uses the capacity that a lane keeps for its owner's clients (C27, C32).
 
+use std::sync::Arc;
+
 use qledger_replica::{Effect, Event};
-use qledger_types::{LaneMessage, MAX_BATCH_TRANSACTIONS, Message, Records, Transaction, TransactionId, ValidatorId};
+use qledger_types::testing::derive_validator_key;
+use qledger_types::{
+    Batch, LaneMessage, LaneTip, MAX_BATCH_TRANSACTIONS, Message, Records, Rules, Transaction, TransactionId,
+    ValidatorId,
+};
 
 use crate::fixture::{CHAIN_ID, Fixture, Options, build_limited_settings, get_validator_key};
 
@@ -19,15 +25,17 @@ fn boot_node(id: ValidatorId) -> Fixture {
     Fixture::boot_validator(id, Options { settings, ..Options::default() })
 }
 
+fn select_refusal(effect: Effect) -> Option<()> {
+    matches!(effect, Effect::Send { message: Message::Lane(LaneMessage::ForwardRefusal(_)), .. }).then_some(())
+}
+
 /// Delivers one forward to an idle validator. Returns whether it was accepted, and the remaining intake capacity.
 fn deliver_forward(sender: ValidatorId, transaction_count: usize) -> (bool, u64) {
     let mut receiver = boot_node(0);
     receiver.complete_recovery();
     receiver.deliver_event(Event::PeerConnected(get_validator_key(OBSERVER)));
     receiver.deliver_message(sender, Message::Forward(build_transactions(transaction_count)));
-    let refusals = receiver.take_effects(|effect| {
-        matches!(effect, Effect::Send { message: Message::Lane(LaneMessage::ForwardRefusal(_)), .. }).then_some(())
-    });
+    let refusals = receiver.take_effects(select_refusal);
     (refusals.is_empty(), receiver.get_status().intake_capacity)
 }
 
@@ -167,4 +175,23 @@ fn test_bug_866_observer_forwards_a_resend_to_another_validator_than_the_nearest
     let receivers = Vec::from_iter((0..5).map(forward_transaction));
     assert_eq!([receivers[0], receivers[4]], [3; 2]);
     assert_eq!(std::collections::BTreeSet::from_iter(receivers).len(), 4);
+}
+
+/// The pool's refill is 2,048 transactions, so each of the four lanes takes 1,024 of forwards.
+#[test]
+fn test_bug_710_no_forward_exceeds_the_share_of_a_lane_while_the_burst_pool_is_empty() {
+    let mut options = Options::default();
+    let membership = Arc::make_mut(&mut options.tip.registry.membership);
+    membership.rules = Some(Rules { window_limit: 1 << 22, ..Rules::default() });
+    options.tip.registry.progress.burst_usage = Some(membership.get_burst_capacity());
+    let mut receiver = Fixture::boot_validator(0, options);
+    receiver.complete_recovery();
+    let transactions = build_transactions(MAX_BATCH_TRANSACTIONS);
+    let batch = Batch::seal(&CHAIN_ID, &derive_validator_key(3), 3, LaneTip::EMPTY, transactions);
+    receiver.deliver_message(3, Message::Batch(batch.into()));
+    let is_accepted = |transaction_count| {
+        receiver.deliver_message(3, Message::Forward(build_transactions(transaction_count)));
+        receiver.take_effects(select_refusal).is_empty()
+    };
+    assert_eq!([MAX_BATCH_TRANSACTIONS, 1000, 25, 24].map(is_accepted), [false, true, false, true]);
 }
