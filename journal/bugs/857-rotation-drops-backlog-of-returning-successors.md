@@ -13,4 +13,6 @@ The former owner may be the only holder, and peers no longer serve its key, so i
 
 **Cost.** One more lane message. The owner's restart sends its cleared batches a third time, and the replay window skips them.
 
-**Limit.** Intake is in memory. A removed validator's batches that no remaining validator holds settle only when their members resend them.
+**A removed validator that is the only holder.** Its node is then an observer, and forwards what it holds to any validator that lists it. A transfer that it had accepted in isolation
+stayed pending while none did, and settled once they did (measured). Accepting forwards from a removed key without that listing is no safe fix: a removal is the remedy
+against a stolen key or a flooding validator. Those transfers were never final, and their members' resends settle them, as after that node's crash.
