@@ -6,7 +6,7 @@ use std::sync::Arc;
 use qledger_registry::build_header;
 use qledger_replica::Event;
 use qledger_types::{
-    Batch, Block, Choice, CollectorMessage, FinalizedBlock, Hash, ImplementationSet, LaneCut, LaneTip, Message,
+    Batch, Block, Body, Choice, CollectorMessage, FinalizedBlock, Hash, ImplementationSet, LaneCut, LaneTip, Message,
     Outputs, PeerStatus, Phase, Proposal, Records, RecoveryAnswer, RecoveryStatement, RelayedBatch, Round, Signable,
     Timeout, ValidatorId, Vote,
 };
@@ -172,6 +172,12 @@ impl World {
     }
 
     pub fn send_byzantine_message(&mut self, node: NodeIndex, receivers: &[NodeIndex], message: &Rc<Message>) {
+        if let Message::Proposal { proposal, block, .. } = &**message
+            && let Some(linking) = self.build_linking_proposal(node, proposal, block)
+        {
+            let linking = Rc::new(linking);
+            return receivers.iter().for_each(|receiver| self.transmit_message(node, *receiver, &linking));
+        }
         if let Some(batch) = message.get_batch()
             && (self.adversary.has_behavior(Behavior::SendToFew) || self.adversary.has_behavior(Behavior::SendToNobody))
         {
@@ -282,8 +288,14 @@ impl World {
         } else {
             return None;
         }
+        self.replace_body(node, proposal, block, body)
+    }
+
+    /// Another block for the slot of `proposal`, whose parent must be final.
+    pub fn replace_body(&mut self, node: NodeIndex, proposal: &Proposal, block: &Block, body: Body) -> Option<Message> {
+        let parent = self.checker.get_tip_at(proposal.height - 1);
         let (header, _) =
-            build_header(&parent, &*self.verifier, proposal.round, block.header.time_ms + 1, &body).ok()?;
+            build_header(parent, &*self.verifier, proposal.round, block.header.time_ms + 1, &body).ok()?;
         let (block_hash, block) = (header.compute_hash(), Arc::new(Block { header, body }));
         self.record_block(block_hash, &block);
         let proposal = Proposal { block_hash, ..*proposal }.sign(&self.chain_id, &self.nodes[node].key);

@@ -193,7 +193,7 @@ impl World {
     }
 
     fn check_batch_durable(&self, hash: &Hash, height: Height) -> Checked {
-        let is_durable = self.nodes.iter().any(|node| !node.is_byzantine && node.disk.is_batch_synced(hash));
+        let is_durable = self.nodes.iter().any(|node| !node.is_byzantine && node.disk.is_batch_durable(hash));
         require!(is_durable, "P2: batch {hash:?} of height {height} is synced on no honest disk");
         Ok(())
     }

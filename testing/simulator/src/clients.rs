@@ -60,6 +60,11 @@ impl Clients {
         Transaction { body, signature: Signature::ZERO }
     }
 
+    /// Whether a client waits for `transaction` at `node`.
+    pub fn is_pending_at(&self, transaction: &Transaction, node: NodeIndex) -> bool {
+        self.pending.get(&transaction.body.reference).is_some_and(|pending| pending.node == node)
+    }
+
     pub fn find_pending(&self) -> Option<(Reference, NodeIndex)> {
         self.pending.first_key_value().map(|(reference, pending)| (*reference, pending.node))
     }
@@ -98,6 +103,7 @@ impl World {
         self.now_ms >= pending.time_ms + RETRY_DELAY_MS
             && (pending.is_at_observer
                 || entry_node.is_byzantine
+                || self.is_standby(pending.node)
                 || entry_node.incarnation != pending.incarnation
                 || self.checker.get_membership().get_active(entry_node.validator).is_none())
     }

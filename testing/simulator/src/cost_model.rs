@@ -3,7 +3,7 @@
 //! Each node has four FIFO resources: its uplink, its downlink, one core for messages and one for transactions.
 //! Control messages use bandwidth but do not queue for it, because they have their own connection.
 
-use qledger_types::{Message, encode};
+use qledger_types::{FinalizedBlock, Message, encode};
 
 use crate::node::NodeIndex;
 
@@ -65,6 +65,13 @@ impl MessageCost {
             if matches!(message, Message::HeldTips(_) | Message::Lane(_)) { 0 } else { byte_count / 70 };
         Self { is_bulk: false, byte_count, signature_count }
     }
+
+    /// The reply to a block request.
+    pub fn from_block(finalized: &FinalizedBlock) -> Self {
+        let byte_count =
+            encode(&(&finalized.block, &finalized.certificate)).len() + size_of_val(finalized.outputs.get_receipts());
+        Self { is_bulk: true, byte_count: byte_count as u64, signature_count: 0 }
+    }
 }
 
 /// The times, in microseconds, from which a node's resources are free.
@@ -95,6 +102,18 @@ fn reserve_time(free_us: &mut u64, start_us: u64, duration_us: u64) -> u64 {
 }
 
 impl CostModel {
+    /// Only the links cost time.
+    pub fn build_bandwidth_only() -> Self {
+        Self {
+            round_trips_ms: vec![vec![0]],
+            message_us: 0,
+            signature_us: 0,
+            batched_signature_us: 0,
+            execution_ns_per_transaction: 0,
+            ..Self::default()
+        }
+    }
+
     /// The bytes that are already queued also move at the new rate.
     pub fn set_link_rate(&self, resources: &mut Resources, now_ms: u64, bytes_per_second: Option<u64>) {
         let previous = std::mem::replace(&mut resources.link_bytes_per_second, bytes_per_second);

@@ -28,6 +28,9 @@ define_counters! {
     TwinStarted, EquivocatingProposal, ColludingVote, WholeImplementationByzantine, ForkedBatch, WithheldBatch,
     WithheldCutProposed, FutureRoundFlood, LaneFlood, IntakeRefused, FinalizedFloodTransactions, ForgedBlock, FalseRecoveryAnswer,
     WithheldCertificate, ForgedCertificate,
+    // Only from `FIRST_EXTENDED_SEED` on.
+    SlowExecution, LimitedLink, SmallBatchLane, BatchDamaged, DamageDetected, SignerMoved, StandbyPrecommit,
+    UnconfirmedRead, JoinerAdded,
     // Vote collectors.
     VoteSentToOne, VoteBroadcast, CertificatePublished, ProposalRelayed, EarlyProposal,
     // Reads.

@@ -25,6 +25,8 @@ pub struct Disk {
     /// The log index of each batch that has not been dropped.
     batch_indexes: FxHashMap<Hash, usize>,
     synced_batch_count: usize,
+    /// The batches whose first copy is unreadable, each with the log index of a later copy.
+    damaged_batches: FxHashMap<Hash, Option<usize>>,
 }
 
 impl Disk {
@@ -50,6 +52,7 @@ impl Disk {
 
     pub fn store_batch(&mut self, hash: Hash, batch: Arc<Batch>) {
         self.batch_indexes.entry(hash).or_insert(self.batches.len());
+        self.damaged_batches.entry(hash).and_modify(|index| _ = index.get_or_insert(self.batches.len()));
         self.batches.push(batch);
     }
 
@@ -59,18 +62,35 @@ impl Disk {
 
     pub fn drop_batch(&mut self, hash: &Hash) {
         self.batch_indexes.remove(hash);
+        self.damaged_batches.remove(hash);
+    }
+
+    pub fn damage_batch(&mut self, hash: Hash) {
+        self.damaged_batches.insert(hash, None);
+    }
+
+    pub fn is_batch_damaged(&self, hash: &Hash) -> bool {
+        self.damaged_batches.get(hash) == Some(&None)
+    }
+
+    /// Whether a readable copy is synced.
+    pub fn is_batch_durable(&self, hash: &Hash) -> bool {
+        let is_replaced = |index: &Option<usize>| index.is_some_and(|index| index < self.synced_batch_count);
+        self.is_batch_synced(hash) && self.damaged_batches.get(hash).is_none_or(is_replaced)
     }
 
     pub fn sync_batches(&mut self, batch_count: usize) {
         self.synced_batch_count = self.synced_batch_count.max(batch_count);
     }
 
+    /// Later damage does not change it, because a node learns of that only at a read.
     pub fn is_batch_synced(&self, hash: &Hash) -> bool {
         self.batch_indexes.get(hash).is_some_and(|index| *index < self.synced_batch_count)
     }
 
     pub fn list_unfinalized_batches(&self, tip: &ChainTip) -> Vec<BatchHeader> {
-        let mut indexes: Vec<usize> = self.batch_indexes.values().copied().collect();
+        let readable = self.batch_indexes.iter().filter(|(hash, _)| !self.is_batch_damaged(hash));
+        let mut indexes: Vec<usize> = readable.map(|(_, index)| *index).collect();
         indexes.sort_unstable();
         let lane_tips = &tip.registry.progress.lane_tips;
         let headers = indexes.into_iter().map(|index| self.batches[index].get_header().content);
@@ -90,5 +110,8 @@ impl Disk {
         self.blocks.truncate(self.synced_height as usize);
         self.batches.truncate(self.synced_batch_count);
         self.batch_indexes.retain(|_, index| *index < self.synced_batch_count);
+        for index in self.damaged_batches.values_mut() {
+            index.take_if(|index| *index >= self.synced_batch_count);
+        }
     }
 }

@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use qledger_mempool::LaneLimits;
 use qledger_replica::{Effect, Event, Report, StoredCertificate};
-use qledger_types::{Batch, Choice, Hash, Message, PublicKey, RelayedBatch};
+use qledger_types::{Batch, Choice, Hash, Message, PublicKey, ReadMessage, RelayedBatch};
 
-use crate::node::{Input, NodeIndex};
+use crate::node::{Input, Node, NodeIndex};
 use crate::world::{World, trace};
 use crate::{Checked, Counter, require};
 
@@ -63,10 +63,18 @@ impl World {
                 let delay_ms = self.draw_sync_delay_ms(node);
                 self.schedule_input(node, delay_ms, Input::ProposalsSynced);
             }
-            Effect::Send { peer, message } => self.emit_message(node, Some(peer), message)?,
+            Effect::Send { peer, mut message } => {
+                if let Message::Read(ReadMessage::Answer { bound: bound @ Some(_), .. }) = &mut message {
+                    let connection = self.nodes[node].get_process().signer.get_connection();
+                    bound.take_if(|_| !self.confirm_signer_status(node, connection));
+                }
+                self.emit_message(node, Some(peer), message)?;
+            }
             Effect::Broadcast(message) => self.emit_message(node, None, message)?,
             Effect::SealBatch(request) => {
-                let event = request.seal_batch(&self.chain_id, &self.nodes[node].key);
+                let Node { key, has_signer, .. } = &self.nodes[node];
+                let event =
+                    if *has_signer { request.seal_batch(&self.chain_id, key) } else { Event::BatchSealed(None) };
                 self.schedule_event(node, self.scenario.signer_round_trip_ms, event);
             }
             Effect::StoreBatch { batch, ordinal } => {
@@ -83,12 +91,15 @@ impl World {
                 let delay_ms = self.draw_sync_delay_ms(node);
                 self.schedule_input(node, delay_ms, Input::BatchesSynced { ordinal, batch_count });
             }
-            Effect::SendBatches { peer, batches } => {
+            Effect::SendBatches { peer, mut batches } => {
                 self.coverage.increment_count(Counter::BatchesServed);
+                self.report_damage(node, &batches);
+                batches.retain(|hash| !self.nodes[node].disk.is_batch_damaged(hash));
                 for batch in self.load_batches(node, &batches)? {
                     self.emit_message(node, Some(peer), Message::Batch(batch))?;
                 }
             }
+            Effect::ResubmitTransactions { batch, .. } if self.nodes[node].disk.is_batch_damaged(&batch) => {}
             Effect::ResubmitTransactions { batch, range } => {
                 self.coverage.increment_count(Counter::ForwardResubmitted);
                 let transactions = self.load_batches(node, &[batch])?[0].get_transactions()[range].into();
@@ -153,10 +164,10 @@ impl World {
         let counter = if resubmit { Counter::BatchesResubmitted } else { Counter::BatchesDropped };
         self.coverage.add_count(counter, hashes.len() as u64);
         for (hash, batch) in hashes.iter().zip(self.load_batches(node, hashes)?) {
-            if resubmit {
-                self.schedule_event(node, 1, Event::Intake(batch.get_transactions().into()));
-            } else {
+            if !resubmit {
                 require!(!self.checker.is_batch_finalized(hash), "P2: node {node} dropped finalized batch {hash:?}");
+            } else if !self.nodes[node].disk.is_batch_damaged(hash) {
+                self.schedule_event(node, 1, Event::Intake(batch.get_transactions().into()));
             }
             self.nodes[node].disk.drop_batch(hash);
         }

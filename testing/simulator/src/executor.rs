@@ -107,6 +107,9 @@ impl World {
         let Some(model) = self.get_executor(node, executor).filter(|model| model.completion.is_none()) else { return };
         let Some(Job { request, batches, with_outputs }) = model.queued.take() else { return };
         let bug_kind = model.bug.filter(|bug| request.time_ms >= START_UNIX_MS + bug.start_ms).map(|bug| bug.kind);
+        if self.report_damage(node, &request.batches) {
+            return;
+        }
         if !self.executions.contains_key(&request.block_hash) || self.scenario.load.is_none() {
             let (result, outputs) = self.execute_block(request.height, request.time_ms, &batches);
             self.executions.insert(request.block_hash, (result, Arc::new(outputs)));
@@ -136,6 +139,10 @@ impl World {
         let mut delay_ms = self.rng.u64(1..=self.scenario.max_execution_ms);
         if let Some(model) = &self.scenario.cost_model {
             delay_ms += outputs.get_receipts().len() as u64 * model.execution_ns_per_transaction / 1_000_000;
+        }
+        if !batches.is_empty() {
+            delay_ms += self.nodes[node].execution_delay_ms;
+            self.coverage.add_count(Counter::SlowExecution, self.nodes[node].execution_delay_ms > 0);
         }
         let block_hash = request.block_hash;
         let completion = match bug_kind {

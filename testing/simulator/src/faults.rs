@@ -6,6 +6,7 @@ use crate::disk::Disk;
 use crate::network::Impairment;
 use crate::node::NodeIndex;
 use crate::scenario::select_item;
+use crate::standby::SIGNER_TIMEOUT_MS;
 use crate::world::{Task, World, trace};
 use crate::{Checked, Counter, Fault, ScriptedFault};
 
@@ -84,6 +85,27 @@ impl World {
                 self.coverage.increment_count(Counter::SlowDisk);
                 nodes.into_iter().for_each(|node| self.nodes[node].slow_disk_until_ms = end_ms);
             }
+            Fault::SlowExecutor => {
+                let (node, delay_ms) = (nodes[0], select_item(&mut self.rng, &[300, 1500, 4800]));
+                let set_delay = |delay_ms| ScriptedFault::SetExecutionDelay { node, delay_ms };
+                self.inject_lasting_fault(set_delay(delay_ms), set_delay(0), duration_ms);
+            }
+            Fault::LimitedLink => {
+                self.coverage.increment_count(Counter::LimitedLink);
+                let (node, rate) = (nodes[0], select_item(&mut self.rng, &[100_000, 300_000, 1_000_000]));
+                let set_link = |bytes_per_second| ScriptedFault::SetLink { node, bytes_per_second };
+                self.inject_lasting_fault(set_link(Some(rate)), set_link(None), duration_ms);
+            }
+            Fault::SmallBatches => {
+                let byzantine_nodes = Vec::from_iter((0..self.nodes.len()).filter(|node| self.is_misbehaving(*node)));
+                self.rng.choice(byzantine_nodes).into_iter().for_each(|node| self.start_small_lane(node));
+            }
+            Fault::DamagedBatch => nodes.into_iter().for_each(|node| self.damage_batches(node)),
+            Fault::Standby => {
+                let (to_standby, detection_ms) = (self.rng.bool(), self.rng.u64(1..=SIGNER_TIMEOUT_MS));
+                self.move_signer(to_standby, detection_ms);
+            }
+            Fault::Joiner => self.start_join(nodes[0]),
             Fault::CrashBetweenEffects => {
                 for node in nodes {
                     if let Some(process) = &mut self.nodes[node].process {
@@ -93,6 +115,14 @@ impl World {
             }
         }
         Ok(())
+    }
+
+    /// Injects `repair` after `duration_ms`, unless the scenario has permanent faults.
+    fn inject_lasting_fault(&mut self, fault: ScriptedFault, repair: ScriptedFault, duration_ms: u64) {
+        self.inject_scripted_fault(fault);
+        if !self.scenario.has_permanent_faults {
+            self.schedule_task(duration_ms, Task::InjectScriptedFault(repair));
+        }
     }
 
     pub fn inject_scripted_fault(&mut self, fault: ScriptedFault) {
@@ -131,6 +161,11 @@ impl World {
             ScriptedFault::ReplaceBug(bug) => self.replace_bug(bug),
             ScriptedFault::StartSharedBug => self.has_shared_bug = true,
             ScriptedFault::PatchSharedBug => self.patch_shared_bug(),
+            ScriptedFault::SetExecutionDelay { node, delay_ms } => self.nodes[node].execution_delay_ms = delay_ms,
+            ScriptedFault::SendSmallBatches { node } => self.start_small_lane(node),
+            ScriptedFault::DamageBatches { node } => self.damage_batches(node),
+            ScriptedFault::MoveSigner { to_standby, detection_ms } => self.move_signer(to_standby, detection_ms),
+            ScriptedFault::StartJoin { absent_node } => self.start_join(absent_node),
         }
     }
 

@@ -8,7 +8,7 @@ use qledger_types::{CollectorMessage, Height, Message, Phase, PublicKey};
 use crate::cost_model::MessageCost;
 use crate::node::{Input, Node, NodeIndex};
 use crate::world::{Task, World};
-use crate::{Checked, Counter};
+use crate::{Checked, Counter, Fault};
 
 const MAX_CONNECT_DELAY_MS: u64 = 200;
 const FETCH_TIMEOUT_MS: u64 = 2000;
@@ -77,7 +77,7 @@ impl Network {
         })
     }
 
-    fn is_connected(&self, first: NodeIndex, second: NodeIndex) -> bool {
+    pub fn is_connected(&self, first: NodeIndex, second: NodeIndex) -> bool {
         self.links[first][second].connection_id.is_some()
     }
 }
@@ -87,7 +87,9 @@ impl World {
     pub fn should_connect(&self, first: NodeIndex, second: NodeIndex) -> bool {
         let (first, second) = (&self.nodes[first], &self.nodes[second]);
         let (Some(first_process), Some(second_process)) = (&first.process, &second.process) else { return false };
-        first.validator != second.validator
+        // A new session needs the signer's signature.
+        (first.has_signer && second.has_signer)
+            && first.validator != second.validator
             && (first.side == second.side || !(first.is_twin || second.is_twin))
             && (first_process.validator_keys.contains(&second.public_key)
                 || second_process.validator_keys.contains(&first.public_key)
@@ -119,7 +121,8 @@ impl World {
             return Ok(());
         }
         let is_responsive = self.nodes[first].is_responsive() && self.nodes[second].is_responsive();
-        if !is_responsive || self.network.is_partitioned(first, second, self.now_ms) {
+        let is_refused = self.is_key_in_use(first, second) || self.is_key_in_use(second, first);
+        if !is_responsive || is_refused || self.network.is_partitioned(first, second, self.now_ms) {
             self.schedule_connection(first, second);
             return Ok(());
         }
@@ -196,8 +199,15 @@ impl World {
             let stored = disk.get_synced_block(height).filter(|_| is_retained).map(|block| Box::new((**block).clone()));
             Some((delay_ms, stored.map(|block| self.forge_block(server, block))))
         });
-        let (delay_ms, finalized) = reply.unwrap_or((FETCH_TIMEOUT_MS, None));
+        let (mut delay_ms, finalized) = reply.unwrap_or((FETCH_TIMEOUT_MS, None));
         self.coverage.add_count(Counter::BlockFetched, finalized.is_some());
-        self.schedule_event(node, delay_ms, Event::BlockFetched { peer, height, finalized });
+        let model = self.scenario.cost_model.as_ref().filter(|_| self.scenario.faults.contains(&Fault::LimitedLink));
+        let charge = model.zip(server).zip(finalized.as_deref().map(MessageCost::from_block));
+        let mut input = Input::Event(Box::new(Event::BlockFetched { peer, height, finalized }));
+        if let Some(((model, server), cost)) = charge {
+            delay_ms += model.charge_sender(&mut self.nodes[server].resources, self.now_ms, [server, node], cost);
+            input = Input::Arrived(cost, Box::new(input));
+        }
+        self.schedule_input(node, delay_ms, input);
     }
 }

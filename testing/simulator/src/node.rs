@@ -46,6 +46,10 @@ pub enum Input {
     SignerFinished {
         generation: u64,
     },
+    /// The remote signer has accepted this node's connection.
+    SignerConnected,
+    /// The remote signer has refused this node, or has not answered it for too long.
+    SignerLost,
 }
 
 pub struct Process {
@@ -87,11 +91,14 @@ pub struct Node {
     /// The adversary treats the two sides differently.
     pub side: bool,
     pub is_retired: bool,
+    /// False while the validator's signer serves its other node.
+    pub has_signer: bool,
     pub disk: Disk,
     /// What a rollback restores.
     pub backup: Option<Disk>,
     pub clock_skew_ms: i64,
     pub slow_disk_until_ms: u64,
+    pub execution_delay_ms: u64,
     pub resources: crate::cost_model::Resources,
     pub has_patched_program: bool,
     pub incarnation: u64,
@@ -109,10 +116,12 @@ impl Node {
             is_twin: false,
             side,
             is_retired: false,
+            has_signer: true,
             disk: Disk::default(),
             backup: None,
             clock_skew_ms: 0,
             slow_disk_until_ms: 0,
+            execution_delay_ms: 0,
             resources: Default::default(),
             has_patched_program: false,
             incarnation: 0,
@@ -154,7 +163,7 @@ impl World {
 
     pub fn boot_node(&mut self, node: NodeIndex) -> Checked {
         let machine = &self.nodes[node];
-        if machine.process.is_some() || machine.is_retired {
+        if machine.process.is_some() || machine.is_retired || self.is_absent(machine.validator) {
             return Ok(());
         }
         let signer = self.build_signer_host(node);
@@ -264,6 +273,7 @@ impl World {
                     Message::RelayedBatch(relayed) if !relayed.targets.is_empty() => {
                         self.relay_batch(node, peer, relayed)?
                     }
+                    Message::BatchRequest(request) => self.serve_small_batches(node, connection.node, request),
                     Message::RecoveryAnswer(answer) if machine.is_byzantine => answer.latest_vote = None,
                     Message::Vote { vote, .. } if machine.is_byzantine && vote.validator == machine.validator => {
                         return Ok(());
@@ -299,6 +309,8 @@ impl World {
             }
             Input::SignerFinished { generation } if generation != process.signer.generation => return Ok(()),
             Input::SignerFinished { .. } => return self.finish_signer_request(node),
+            Input::SignerConnected => return self.connect_signer(node),
+            Input::SignerLost => return self.report_lost_signer(node),
             Input::ExecutorFinished(executor) => return self.finish_executor_job(node, executor),
         };
         self.step_node(node, event)
@@ -321,7 +333,7 @@ impl World {
     fn finish_step(&mut self, node: NodeIndex, effects: Vec<Effect>) -> Checked {
         self.check_block_times(node, &effects, self.read_clocks(node).unix_ms)?;
         let process = self.nodes[node].get_process();
-        process.reads.assign_reads(&effects);
+        process.reads.assign_reads(&effects, process.signer.get_connection());
         process.effects.extend(effects);
         let (deadline_ms, timer) = (process.replica.get_deadline_ms(), process.replica.get_next_timer());
         require!(deadline_ms > self.now_ms, "node {node} busy-waits: {timer:?} expires at {deadline_ms}");

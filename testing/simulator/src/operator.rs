@@ -15,6 +15,7 @@ use crate::disk::Disk;
 use crate::node::NodeIndex;
 use crate::quorum_oracle::{Support, Supporters, is_quorum, is_under_one_third};
 use crate::scenario::{IMPLEMENTATION_COUNT, select_item};
+use crate::standby::SIGNER_TIMEOUT_MS;
 use crate::world::{World, trace};
 use crate::{Checked, Counter};
 
@@ -64,7 +65,7 @@ impl World {
     }
 
     /// Whether the validators that `is_voting` selects form a quorum after the pending swaps, attesting `attested`.
-    fn can_finalize(&self, attested: u8, is_voting: impl Fn(ValidatorId) -> bool) -> bool {
+    pub fn can_finalize(&self, attested: u8, is_voting: impl Fn(ValidatorId) -> bool) -> bool {
         // A lost block is decided again. An unsynced block must not make `repair_network` end a fault.
         let stored_membership = self.find_honest_membership(Disk::get_height);
         let mut memberships = self.list_memberships().chain([&*stored_membership]);
@@ -77,7 +78,7 @@ impl World {
     }
 
     fn has_quorum(&self, membership: &Membership, attested: u8, is_voting: impl Fn(ValidatorId) -> bool) -> bool {
-        let voters = membership.list_active().map(|(id, _)| id).filter(|id| is_voting(*id));
+        let voters = membership.list_active().map(|(id, _)| id).filter(|id| is_voting(*id) && !self.is_absent(*id));
         let support = |id| (id, Support { declared: self.operator.get_declared(id), is_standing: false, attested });
         is_quorum(membership, &voters.map(support).collect::<Supporters>())
     }
@@ -118,7 +119,9 @@ impl World {
 
     /// Declares the swap unless it would leave no possible quorum.
     fn swap_validator(&mut self, validator: ValidatorId, implementation: ImplementationId) {
-        if self.scenario.byzantine.contains(&validator) || self.checker.get_membership().get_active(validator).is_none()
+        if self.scenario.byzantine.contains(&validator)
+            || self.is_absent(validator)
+            || self.checker.get_membership().get_active(validator).is_none()
         {
             return;
         }
@@ -186,7 +189,13 @@ impl World {
                 ChangeAction::SetParameters(Parameters { block_interval_ms, ..membership.parameters })
             }
         };
-        let Ok(next) = preview_change(membership, 0, &action) else { return };
+        self.approve_change(action);
+    }
+
+    /// Makes `action` the change in flight, and returns true, unless it would exceed the fault budget or leave no quorum.
+    pub fn approve_change(&mut self, action: ChangeAction) -> bool {
+        let membership = self.checker.get_membership();
+        let Ok(next) = preview_change(membership, 0, &action) else { return false };
         let change = Change { sequence: next.change_count, action };
         let approve = |(id, member): (ValidatorId, &qledger_types::Validator)| Approval {
             operator_key: member.operator_key,
@@ -197,13 +206,16 @@ impl World {
         if !self.is_within_fault_budget(None) || !self.can_finalize(u8::MAX, |_| true) {
             self.operator.change = None;
         }
+        self.operator.change.is_some()
     }
 
     /// Repeats every operation until it is recorded, and after the heal time repairs what blocks a quorum.
     pub fn run_operators(&mut self) -> Checked {
         self.retire_recorded_operations();
         self.install_keys();
+        self.advance_join();
         if self.is_healed() {
+            self.move_signer(false, SIGNER_TIMEOUT_MS);
             self.repair_network();
         }
         for (validator, declaration) in self.operator.declarations.clone() {

@@ -49,7 +49,8 @@ impl World {
         if height < healed_height + REQUIRED_BLOCK_COUNT {
             return Some(format!("P4: the chain is halted at height {height}"));
         }
-        let mut honest_nodes = (0..self.nodes.len()).filter(|node| !self.nodes[*node].is_byzantine);
+        let mut honest_nodes =
+            (0..self.nodes.len()).filter(|node| !self.nodes[*node].is_byzantine && !self.is_standby(*node));
         if let Some(condition) = honest_nodes.find_map(|node| self.find_unmet_node_condition(node, healed_height)) {
             return Some(condition);
         }
@@ -58,6 +59,9 @@ impl World {
         }
         if let Some(proposal) = self.vote_checker.find_unrecorded_offense(self.checker.get_membership()) {
             return Some(format!("P5: the evidence against {proposal:?} is not recorded"));
+        }
+        if self.has_pending_join() {
+            return Some("the joiner has not been added, or has not voted".into());
         }
         self.has_pending_operations().then(|| "a swap, rotation or change is not recorded".into())
     }

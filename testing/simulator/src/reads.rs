@@ -15,6 +15,8 @@ const MAX_READ_GAP_MS: u64 = 200;
 struct Read {
     /// The highest height that any node had finalized when the read arrived.
     chain_height: Height,
+    /// The signer's connection at the start of the barrier.
+    signer_connection: Option<u64>,
 }
 
 /// One process's reads. The latest read of a barrier stands for all of them.
@@ -26,10 +28,11 @@ pub struct Reads {
 }
 
 impl Reads {
-    pub fn assign_reads(&mut self, effects: &[Effect]) {
+    pub fn assign_reads(&mut self, effects: &[Effect], signer_connection: Option<u64>) {
         for effect in effects {
             if let Effect::StartReads { barrier } = effect {
-                self.by_barrier.extend(self.unassigned.take().map(|read| (*barrier, read)));
+                self.by_barrier
+                    .extend(self.unassigned.take().map(|read| (*barrier, Read { signer_connection, ..read })));
             }
         }
     }
@@ -41,7 +44,7 @@ impl World {
         self.schedule_task(delay_ms, Task::RequestRead);
         let random_node = self.rng.usize(..self.nodes.len());
         for node in 0..self.nodes.len() {
-            let read = Read { chain_height: self.checker.get_tip().height };
+            let read = Read { chain_height: self.checker.get_tip().height, signer_connection: None };
             let is_required = self.is_healed() && !self.nodes[node].is_byzantine;
             if !self.nodes[node].is_responsive() {
                 continue;
@@ -56,10 +59,12 @@ impl World {
     }
 
     pub fn finish_reads(&mut self, node: NodeIndex, barrier: u64, result: Result<Height, ReadRefusal>) -> Checked {
-        let is_healed = self.is_healed();
         let reads = &mut self.nodes[node].get_process().reads;
         let read = reads.by_barrier.remove(&barrier).ok_or(format!("node {node} has no read for barrier {barrier}"))?;
-        reads.has_answered_after_heal |= is_healed && result.is_ok();
+        if result.is_ok() && !self.confirm_signer_status(node, read.signer_connection) {
+            return Ok(());
+        }
+        self.nodes[node].get_process().reads.has_answered_after_heal |= self.is_healed() && result.is_ok();
         self.coverage.increment_count(match result {
             Ok(_) => Counter::ReadAnswered,
             Err(ReadRefusal::CutOff { .. }) => Counter::ReadCutOff,

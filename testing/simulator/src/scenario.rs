@@ -20,6 +20,10 @@ const DEFAULT_SETTINGS_PERCENT: u8 = 65;
 const VERSION_1_PERCENT: u8 = 10;
 /// The share of the small networks in which one node is down for longer than its peers retain blocks.
 const LONG_OUTAGE_PERCENT: u8 = 6;
+/// Seeds from this one on also draw from [`Fault::EXTENDED`]. Lower ones keep the scenarios that tests and defects use.
+pub const FIRST_EXTENDED_SEED: u64 = 100_000_000;
+/// The share of those seeds that enable each extended fault.
+const EXTENDED_FAULT_PERCENT: u8 = 25;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Fault {
@@ -50,6 +54,16 @@ pub enum Fault {
     Rejoin,
     MembershipChange,
     KeyRotation,
+    /// Each block with transactions takes up to 4.8 s longer, which is within an executor's limit.
+    SlowExecutor,
+    LimitedLink,
+    /// A Byzantine validator sends a lane of `small_batch_count` batches, whose last one differs for each peer.
+    SmallBatches,
+    DamagedBatch,
+    /// The remote signer of `standby_validator` starts to serve its other node.
+    Standby,
+    /// One validator stops until the spare node has been added and has voted.
+    Joiner,
 }
 
 impl Fault {
@@ -60,6 +74,8 @@ impl Fault {
         Self::ExecutorKill, Self::Swap, Self::Patch, Self::Rejoin, Self::MembershipChange, Self::KeyRotation,
         Self::ConsensusLoss, Self::ClockStep, Self::MassRestore, Self::SignerRestart,
     ];
+    const EXTENDED: [Self; 6] =
+        [Self::SlowExecutor, Self::LimitedLink, Self::SmallBatches, Self::DamagedBatch, Self::Standby, Self::Joiner];
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -176,6 +192,28 @@ pub enum ScriptedFault {
     /// Every implementation computes the same result, which breaks an invariant (V26).
     StartSharedBug,
     PatchSharedBug,
+    /// Adds to the execution of each block with transactions.
+    SetExecutionDelay {
+        node: usize,
+        delay_ms: u64,
+    },
+    /// See [`Fault::SmallBatches`].
+    SendSmallBatches {
+        node: usize,
+    },
+    /// Damages every unfinalized batch of the node that the fault budget allows.
+    DamageBatches {
+        node: usize,
+    },
+    /// The node that loses the signer learns of it after `detection_ms`.
+    MoveSigner {
+        to_standby: bool,
+        detection_ms: u64,
+    },
+    /// See [`Fault::Joiner`], which the scenario must enable.
+    StartJoin {
+        absent_node: usize,
+    },
 }
 
 #[derive(Debug, Clone)]
@@ -212,8 +250,12 @@ pub struct Scenario {
     pub has_unequal_settings: bool,
     /// Gives every validator a standing swap with this `after_ms`.
     pub standing_swap_after_ms: Option<u64>,
-    /// The bug and the Byzantine behavior outlast `heal_ms` if the other validators can form a quorum.
+    /// The bug and the Byzantine behavior outlast `heal_ms` if the other validators can form a quorum. Slow executors
+    /// and limited links always do.
     pub has_permanent_faults: bool,
+    pub small_batch_count: u64,
+    /// It has a remote signer and a second node, which is the last one.
+    pub standby_validator: Option<ValidatorId>,
 }
 
 /// The default settings, except that a network of any size uses collectors.
@@ -256,6 +298,8 @@ impl Scenario {
             has_unequal_settings: false,
             standing_swap_after_ms: None,
             has_permanent_faults: false,
+            small_batch_count: 0,
+            standby_validator: None,
         }
     }
 
@@ -338,7 +382,45 @@ impl Scenario {
         if rng.u8(..100) < LONG_OUTAGE_PERCENT && !is_large {
             scenario.add_long_outage();
         }
+        if seed >= FIRST_EXTENDED_SEED && !is_large {
+            for fault in Fault::EXTENDED {
+                if rng.u8(..100) < EXTENDED_FAULT_PERCENT {
+                    scenario.add_extended_fault(rng, fault);
+                }
+            }
+        }
         scenario
+    }
+
+    /// Also disables the faults with which `fault` would exceed the fault model.
+    fn add_extended_fault(&mut self, rng: &mut Rng, fault: Fault) {
+        use Fault::*;
+        let excluded: &[Fault] = match fault {
+            LimitedLink => {
+                self.cost_model = Some(CostModel::build_bandwidth_only());
+                &[]
+            }
+            SmallBatches => {
+                self.small_batch_count = select_item(rng, &[20, 200, 200, 2500]);
+                &[]
+            }
+            // A lost disk could hold the only intact copy.
+            DamagedBatch => &[DiskLoss, MassRestore],
+            // The model keeps the signer's record and key on the disk of the node that it serves.
+            Standby => {
+                let honest_ids = (0..self.stakes.len() as ValidatorId).filter(|id| !self.byzantine.contains(id));
+                self.standby_validator = rng.choice(Vec::from_iter(honest_ids));
+                &[DiskLoss, MassRestore, KeyRotation]
+            }
+            // A rejoin needs every validator, and the other operations assume that every validator votes.
+            Joiner => {
+                self.byzantine.remove(&(self.stakes.len() as ValidatorId));
+                &[DiskLoss, MassRestore, KeyRotation, MembershipChange, Swap]
+            }
+            _ => &[],
+        };
+        self.faults.retain(|fault| !excluded.contains(fault));
+        self.faults.push(fault);
     }
 
     /// The validator with the least stake misses more blocks than its peers retain, so it must install a state.

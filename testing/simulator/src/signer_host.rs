@@ -19,8 +19,17 @@ pub struct SignerHost {
     requests: VecDeque<Request>,
     /// False until the first [`Request::Start`]. Earlier requests were meant for the previous connection.
     is_started: bool,
+    /// False while the signer serves another node.
+    pub is_served: bool,
     /// The response of the request in progress, and the record that must be synced before it.
     completion: Option<(Response, Option<SignerRecord>)>,
+}
+
+impl SignerHost {
+    /// The generation of the connection on which the replica has started the signer, unless that has closed.
+    pub fn get_connection(&self) -> Option<u64> {
+        (self.is_served && self.is_started).then_some(self.generation)
+    }
 }
 
 impl World {
@@ -28,12 +37,13 @@ impl World {
         let (machine, generation) = (&self.nodes[node], self.rng.u64(..));
         let (key, seed) = (Arc::new(machine.key.clone()), Hash::from_value(HashTag::RecoveryNonce, &generation));
         let signer = Signer::new(&self.genesis, key, self.verifier.clone(), machine.disk.record.clone(), seed);
-        SignerHost { signer, generation, requests: VecDeque::new(), is_started: false, completion: None }
+        let is_served = machine.has_signer;
+        SignerHost { signer, generation, requests: VecDeque::new(), is_started: false, is_served, completion: None }
     }
 
     pub fn queue_signer_request(&mut self, node: NodeIndex, request: Request) -> Checked {
         let host = &mut self.nodes[node].get_process().signer;
-        host.is_started |= request == Request::Start;
+        host.is_started |= host.is_served && request == Request::Start;
         host.requests.extend(host.is_started.then_some(request));
         self.start_signer_request(node)
     }

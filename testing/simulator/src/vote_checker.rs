@@ -310,6 +310,7 @@ impl World {
             (Phase::Precommit, Choice::Value(value), _) => {
                 let has_quorum = self.vote_checker.has_prevote_quorum(membership, height, value, round..=round);
                 require!(has_quorum, "P4: node {node} precommitted without a prevote quorum: {vote:?}");
+                self.coverage.add_count(Counter::StandbyPrecommit, self.is_standby(node));
                 self.check_precommit_durable(node, height, Lock { round, value })?;
                 self.vote_checker.locks.insert((validator, height), Lock { round, value });
                 self.vote_checker.record_certified_height(validator, height);

@@ -42,6 +42,7 @@ pub enum Task {
     InjectScriptedFault(ScriptedFault),
     SubmitTransactions,
     SubmitLoad,
+    SendSmallBatches,
     RequestRead,
     Supervise,
 }
@@ -54,11 +55,13 @@ pub struct World {
     pub genesis: Genesis,
     pub chain_id: Hash,
     pub verifier: Arc<MemoizingVerifier>,
-    /// Validator `i` runs on node `i`. Twins follow.
+    /// Validator `i` runs on node `i`. Twins and the standby follow.
     pub nodes: Vec<Node>,
     pub network: Network,
     pub adversary: Adversary,
     pub operator: Operator,
+    pub small_lane: Option<crate::small_batches::SmallLane>,
+    pub join: Option<crate::joiner::Join>,
     pub clients: Clients,
     pub load_recorder: crate::load::LoadRecorder,
     /// The correct execution of each block, by its hash. Under a load, all executors share it.
@@ -92,7 +95,8 @@ impl World {
         }
         let chain_id = genesis.compute_chain_id();
 
-        let spare_count = if scenario.faults.contains(&Fault::MembershipChange) { SPARE_NODE_COUNT } else { 0 };
+        let has_spare = scenario.faults.iter().any(|fault| matches!(fault, Fault::MembershipChange | Fault::Joiner));
+        let spare_count = if has_spare { SPARE_NODE_COUNT } else { 0 };
         let ids = 0..(scenario.stakes.len() + spare_count) as ValidatorId;
         let mut nodes: Vec<Node> = ids.map(|id| Node::new(id, scenario.byzantine.contains(&id), rng.bool())).collect();
         for id in scenario.byzantine.iter().filter(|_| scenario.behaviors.contains(&Behavior::Twins)) {
@@ -101,6 +105,9 @@ impl World {
             let twin = Node { is_twin: true, clock_skew_ms: 1, ..Node::new(*id, true, !original.side) };
             nodes.push(twin);
         }
+        nodes.extend(
+            scenario.standby_validator.map(|id| Node { has_signer: false, ..Node::new(id, false, rng.bool()) }),
+        );
         Self {
             rng,
             now_ms: 0,
@@ -111,6 +118,8 @@ impl World {
             nodes,
             adversary: Adversary::new(&scenario),
             operator: Operator::default(),
+            small_lane: None,
+            join: None,
             clients: Clients::new(scenario.rules.is_some()),
             load_recorder: Default::default(),
             executions: Default::default(),
@@ -173,6 +182,7 @@ impl World {
                     Task::InjectScriptedFault(fault) => self.inject_scripted_fault(fault),
                     Task::SubmitTransactions => self.submit_transactions()?,
                     Task::SubmitLoad => self.submit_load()?,
+                    Task::SendSmallBatches => self.send_small_batches(),
                     Task::RequestRead => self.request_read()?,
                     Task::Supervise => {
                         self.schedule_task(SUPERVISION_INTERVAL_MS, Task::Supervise);

@@ -1,7 +1,21 @@
 //! The seeded subset of the simulation that runs with every test suite.
 
-use qledger_simulator::{Behavior, Counter, Fault, Scenario, ScriptedFault, run_scenario, run_seeds};
+use qledger_simulator::{
+    Behavior, Counter, FIRST_EXTENDED_SEED, Fault, Scenario, ScriptedFault, run_scenario, run_seeds,
+};
 use qledger_types::testing::DEFAULT_STAKES;
+
+const EXTENDED_COUNTERS: [Counter; 9] = [
+    Counter::SlowExecution,
+    Counter::LimitedLink,
+    Counter::SmallBatchLane,
+    Counter::BatchDamaged,
+    Counter::DamageDetected,
+    Counter::SignerMoved,
+    Counter::StandbyPrecommit,
+    Counter::UnconfirmedRead,
+    Counter::JoinerAdded,
+];
 
 #[test]
 fn fault_free_network_finalizes_transfers() {
@@ -14,7 +28,7 @@ fn fault_free_network_finalizes_transfers() {
 #[test]
 fn seed_replays_exactly() {
     let run_seed = |seed| run_scenario(&Scenario::generate(seed, None), false);
-    for seed in 0..20 {
+    for seed in (0..20).chain(FIRST_EXTENDED_SEED..FIRST_EXTENDED_SEED + 10) {
         assert_eq!(run_seed(seed), run_seed(seed), "seed {seed}");
     }
     assert_ne!(run_seed(0).event_digest, run_seed(1).event_digest);
@@ -32,7 +46,18 @@ fn seeded_subset_keeps_every_promise_and_reaches_every_branch() {
         Counter::DoubleSignAfterRollback,
     ];
     for counter in Counter::ALL.iter().filter(|counter| !too_rare.contains(counter)) {
-        assert!(summary.coverage.get_count(*counter) > 0, "no seed reached {counter:?}");
+        let is_reached = summary.coverage.get_count(*counter) > 0;
+        assert_eq!(is_reached, !EXTENDED_COUNTERS.contains(counter), "whether a seed reached {counter:?}");
+    }
+}
+
+#[test]
+fn extended_seeds_keep_every_promise_and_reach_every_extended_fault() {
+    let seeds = FIRST_EXTENDED_SEED..FIRST_EXTENDED_SEED + 200;
+    let summary = run_seeds(seeds, |seed| run_scenario(&Scenario::generate(seed, None), false));
+    assert_eq!(summary.violations, []);
+    for counter in EXTENDED_COUNTERS {
+        assert!(summary.coverage.get_count(counter) > 0, "no seed reached {counter:?}");
     }
 }
 

@@ -1,0 +1,98 @@
+//! Adds the spare node as the operator guide says, while another validator is down (C18).
+
+use qledger_registry::check_readiness;
+use qledger_types::testing::build_entry;
+use qledger_types::{ChangeAction, ValidatorId};
+
+use crate::Counter;
+use crate::node::NodeIndex;
+use crate::world::{Task, World, trace};
+
+#[derive(Clone)]
+pub enum Join {
+    /// `absent` is down, and the operators wait until the nodes admit `addition`.
+    Waiting {
+        absent: ValidatorId,
+        addition: ChangeAction,
+    },
+    /// `absent` stays down until the joiner has voted.
+    Submitted {
+        absent: ValidatorId,
+    },
+    Finished,
+}
+
+impl World {
+    pub fn is_absent(&self, validator: ValidatorId) -> bool {
+        matches!(self.join, Some(Join::Waiting { absent, .. } | Join::Submitted { absent }) if absent == validator)
+    }
+
+    pub fn has_pending_join(&self) -> bool {
+        matches!(self.join, Some(Join::Waiting { .. } | Join::Submitted { .. }))
+    }
+
+    /// Stops `node`, unless the quorum needs it, and starts the joiner with an empty disk.
+    pub fn start_join(&mut self, node: NodeIndex) {
+        let (absent, joiner) = (self.nodes[node].validator, self.scenario.stakes.len());
+        let is_honest_voter = |id| id != absent && !self.scenario.byzantine.contains(&id);
+        // A first recovery may need an answer from every validator.
+        let have_all_recovered = self.nodes[..joiner].iter().map(|node| &node.disk.record).all(|record| {
+            record.is_complete && record.parent.is_some() && record.abstain_through < self.checker.get_tip().height
+        });
+        // The joiner's only peer is the first honest validator.
+        let is_seed = (0..absent).all(|id| self.scenario.byzantine.contains(&id));
+        let has_one_node = !self.nodes[node].is_byzantine && self.scenario.standby_validator != Some(absent);
+        if self.join.is_some() || node >= joiner || is_seed || !has_one_node || !have_all_recovered {
+            return;
+        }
+        if !self.can_finalize(u8::MAX, is_honest_voter) {
+            return;
+        }
+        // The joiner doubles the stake of the smallest other implementation, which then agrees only with its vote.
+        let stakes = &self.scenario.stakes;
+        let sum_stake = |implementation| stakes.iter().filter(move |(id, _)| *id == implementation).map(|pair| pair.1);
+        let others = stakes.iter().map(|(id, _)| *id).filter(|id| *id != stakes[node].0);
+        let Some((stake, implementation)) = others.map(|id| (sum_stake(id).sum(), id)).min() else { return };
+        let addition = ChangeAction::AddValidator(build_entry(joiner as ValidatorId, implementation, stake));
+        trace!(self, "node {node} is absent until node {joiner} has joined");
+        self.join = Some(Join::Waiting { absent, addition });
+        self.crash_node(node, 1);
+        self.crash_node(joiner, 1);
+        self.nodes[joiner].disk = Default::default();
+    }
+
+    pub fn advance_join(&mut self) {
+        match self.join.clone() {
+            Some(Join::Waiting { absent, addition }) => {
+                let is_admitted = |node| {
+                    let status = self.get_status(node).filter(|_| !self.nodes[node].is_byzantine);
+                    status.is_some_and(|status| {
+                        let joiner_key = self.nodes[self.scenario.stakes.len()].public_key;
+                        status.ready_nodes.iter().any(|ready| ready.key == joiner_key)
+                            && check_readiness(&status.membership, &addition, &status.ready_nodes).is_ok()
+                    })
+                };
+                if !(0..self.scenario.stakes.len()).any(is_admitted) {
+                    return;
+                }
+                if self.approve_change(addition) {
+                    self.join = Some(Join::Submitted { absent });
+                } else {
+                    self.finish_join(absent);
+                }
+            }
+            Some(Join::Submitted { absent })
+                if self.vote_checker.get_signed_height(self.scenario.stakes.len() as ValidatorId) > 0 =>
+            {
+                self.coverage.increment_count(Counter::JoinerAdded);
+                self.finish_join(absent);
+            }
+            _ => {}
+        }
+    }
+
+    fn finish_join(&mut self, absent: ValidatorId) {
+        self.join = Some(Join::Finished);
+        self.schedule_task(1, Task::Boot(absent.into()));
+    }
+}
