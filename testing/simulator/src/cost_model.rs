@@ -80,9 +80,9 @@ pub struct Resources {
     /// Replaces the model's `link_bytes_per_second`.
     link_bytes_per_second: Option<u64>,
     pub extra_delay_ms: u64,
-    uplink_us: u64,
+    pub uplink_us: u64,
     bulk_connections_us: rustc_hash::FxHashMap<NodeIndex, u64>,
-    downlink_us: u64,
+    pub downlink_us: u64,
     message_core_us: u64,
     transaction_core_us: u64,
     pub traffic: Traffic,

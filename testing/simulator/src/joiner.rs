@@ -4,9 +4,9 @@ use qledger_registry::check_readiness;
 use qledger_types::testing::build_entry;
 use qledger_types::{ChangeAction, ValidatorId};
 
-use crate::Counter;
 use crate::node::NodeIndex;
 use crate::world::{Task, World, trace};
+use crate::{Counter, Fault};
 
 #[derive(Clone)]
 pub enum Join {
@@ -23,8 +23,20 @@ pub enum Join {
 }
 
 impl World {
+    /// The joiner first starts when the other validator stops.
     pub fn is_absent(&self, validator: ValidatorId) -> bool {
-        matches!(self.join, Some(Join::Waiting { absent, .. } | Join::Submitted { absent }) if absent == validator)
+        match self.join {
+            None => self.is_joiner(validator),
+            Some(Join::Waiting { absent, .. } | Join::Submitted { absent }) => absent == validator,
+            Some(Join::Finished) => false,
+        }
+    }
+
+    /// Unlike the spare node of a membership change, it is listed as an observer by only one validator until the join ends.
+    pub fn is_joiner(&self, validator: ValidatorId) -> bool {
+        usize::from(validator) == self.scenario.stakes.len()
+            && self.scenario.faults.contains(&Fault::Joiner)
+            && !matches!(self.join, Some(Join::Finished))
     }
 
     pub fn has_pending_join(&self) -> bool {
@@ -57,8 +69,7 @@ impl World {
         trace!(self, "node {node} is absent until node {joiner} has joined");
         self.join = Some(Join::Waiting { absent, addition });
         self.crash_node(node, 1);
-        self.crash_node(joiner, 1);
-        self.nodes[joiner].disk = Default::default();
+        self.schedule_task(1, Task::Boot(joiner));
     }
 
     pub fn advance_join(&mut self) {
@@ -87,12 +98,16 @@ impl World {
                 self.coverage.increment_count(Counter::JoinerAdded);
                 self.finish_join(absent);
             }
+            None if self.is_healed() && self.scenario.faults.contains(&Fault::Joiner) => {
+                self.finish_join(self.scenario.stakes.len() as ValidatorId)
+            }
             _ => {}
         }
     }
 
     fn finish_join(&mut self, absent: ValidatorId) {
         self.join = Some(Join::Finished);
+        self.schedule_connections(self.scenario.stakes.len());
         self.schedule_task(1, Task::Boot(absent.into()));
     }
 }

@@ -12,6 +12,8 @@ use crate::{Checked, Counter, Fault};
 
 const MAX_CONNECT_DELAY_MS: u64 = 200;
 const FETCH_TIMEOUT_MS: u64 = 2000;
+/// What the mesh's bulk queue of 64 MiB holds at 200 Mbit/s.
+const MAX_BULK_QUEUE_MS: u64 = 2700;
 
 /// One end's view of a connection.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -91,8 +93,8 @@ impl World {
         (first.has_signer && second.has_signer)
             && first.validator != second.validator
             && (first.side == second.side || !(first.is_twin || second.is_twin))
-            && (first_process.validator_keys.contains(&second.public_key)
-                || second_process.validator_keys.contains(&first.public_key)
+            && ((first_process.validator_keys.contains(&second.public_key) && !self.is_joiner(first.validator))
+                || (second_process.validator_keys.contains(&first.public_key) && !self.is_joiner(second.validator))
                 || self.is_seed_of(first, second)
                 || self.is_seed_of(second, first))
     }
@@ -174,8 +176,17 @@ impl World {
         Some(extra_ms + self.rng.u64(1..=self.scenario.max_latency_ms))
     }
 
+    /// N6. Only the scenarios with limited links model it.
+    fn is_bulk_queue_full(&self, sender: NodeIndex, receiver: NodeIndex) -> bool {
+        let free_us = self.nodes[sender].resources.uplink_us.max(self.nodes[receiver].resources.downlink_us);
+        free_us / 1000 > self.now_ms + MAX_BULK_QUEUE_MS && self.scenario.faults.contains(&Fault::LimitedLink)
+    }
+
     pub fn transmit_message(&mut self, sender: NodeIndex, receiver: NodeIndex, message: &Rc<Message>) {
         let Some(id) = self.network.links[sender][receiver].connection_id else { return };
+        if message.is_bulk() && self.is_bulk_queue_full(sender, receiver) {
+            return;
+        }
         let Some(mut latency_ms) = self.draw_latency_ms(sender, receiver, Some(message)) else { return };
         let (peer, connection) = (self.nodes[sender].public_key, Connection { node: sender, id });
         let mut input = Input::Message { peer, connection, message: Rc::clone(message) };

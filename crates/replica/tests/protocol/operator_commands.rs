@@ -184,7 +184,7 @@ fn rejoin_with_permit() -> Fixture {
     fixture
 }
 
-fn list_proposed_rounds(fixture: &mut Fixture, rounds: std::ops::RangeInclusive<u32>) -> Vec<u32> {
+fn list_proposed_rounds(fixture: &mut Fixture, rounds: impl Iterator<Item = u32>) -> Vec<u32> {
     for round in rounds {
         fixture.enter_round(round);
         fixture.advance_time(300);
@@ -205,6 +205,12 @@ fn test_bug_867_rejoined_validator_declines_its_turns_at_the_next_height() {
 #[test]
 fn test_bug_872_skipped_rounds_are_not_idle() {
     assert_eq!(list_proposed_rounds(&mut rejoin_with_permit(), 59..=71), [71]);
+}
+
+/// While every proposer declines, a node that waits for the end of its round often receives the next one's certificate.
+#[test]
+fn test_bug_892_single_skipped_rounds_are_idle() {
+    assert_eq!(list_proposed_rounds(&mut rejoin_with_permit(), (5..=15).filter(|round| round % 4 != 1)), [15]);
 }
 
 #[test]
