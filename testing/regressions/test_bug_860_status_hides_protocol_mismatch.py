@@ -6,6 +6,7 @@ from cluster import Cluster
 from cluster_operations import get_earlier_program
 from devnet_process import find_program
 from polling import wait_for_value
+from regression import check_regression, mark_known_bug
 
 
 @pytest.mark.extended("needs d329190")
@@ -21,3 +22,18 @@ def test_bug_860_status_names_the_protocol_mismatch():
         cluster.start_nodes(0, 1, 2)
         cluster.wait_for_blocks(3, 2)
         wait_for_value(lambda: not cluster.get_status(3, "problem"))
+
+
+@mark_known_bug(860)
+@pytest.mark.extended("needs 04284e4")
+def test_bug_860_finality_continues_while_nodes_upgrade_one_by_one():
+    with Cluster(interval_ms=500, program=get_earlier_program("QLEDGER_RELEASED_PROGRAM")) as cluster:
+        cluster.start_network()
+        cluster.wait_for_blocks(0, 2)
+        cluster.program = find_program("qledger")
+        for index in (3, 2):
+            cluster.stop_processes(index)
+            cluster.start_nodes(index)
+        wait_for_value(lambda: all(cluster.get_status(index, "state") for index in cluster.indexes))
+        with check_regression():
+            assert cluster.poll_for_blocks(0, 3, 20)

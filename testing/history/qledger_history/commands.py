@@ -1,12 +1,14 @@
 """Checks the one-shot `qledger` commands, which share one state directory."""
 
+import json
+
 from qledger_model.records import Status
-from qledger_model.version2.records import Kind
+from qledger_model.version2.records import Kind, Receipt
 
 from .documents import build_receipt_view, has_fields
 from .heights import Answer, HeightTimeline
-from .history import Command, Exchange, History
-from .payments import PaymentIndex
+from .history import Command, Exchange, History, Json
+from .payments import Consumption, PaymentIndex
 from .report import Report
 
 SUCCESS, FAILURE, UNKNOWN = 0, 1, 3
@@ -24,10 +26,43 @@ def list_command_answers(history: History) -> list[Answer]:
     return answers
 
 
+def build_payment_view(receipt: Receipt, height: int, index: int) -> Json:
+    """W2 to W4, for a transfer or a cancel. `summary` is only for people."""
+    fields = build_receipt_view(receipt)
+    is_cancel = receipt.kind == Kind.CANCEL
+    state = "cancelled" if is_cancel and receipt.status == Status.SETTLED else fields["status"]
+    return {
+        **{name: fields[name] for name in ("id", "from", "reference", "reason", "amount")},
+        "state": state,
+        "operation": fields["kind"],
+        "height": height,
+        "index": index,
+        "payer": None if is_cancel else fields["from"],
+        "payee": None if is_cancel else fields["to"],
+        "paid": fields["amount"] if state == "settled" else "0",
+        "held": "0",
+        "returned": "0",
+        "is_complete": True,
+    }
+
+
+def check_payment_view(consumption: Consumption | None, command: Command, report: Report) -> None:
+    """A nested cancel must have a view. Recorded histories of earlier releases have none."""
+    document = json.loads(command.stdout or "{}")
+    if "view" in document or "cancel" in document:
+        expected = consumption and build_payment_view(
+            consumption.receipt, consumption.height, consumption.receipt_index
+        )
+        if not (expected and has_fields(document.get("view") or {}, expected)):
+            report.add_violation("receipt", f"{command}: expected the view {expected}")
+        report.summary["command_views"] += 1
+
+
 def check_payment_command(payments: PaymentIndex, command: Command, report: Report) -> None:
     name, *words = command.arguments.split()
     options = dict(zip(words[::2], words[1::2], strict=True))
     consumption = payments.find_consumption(int(options["--from"]), bytes.fromhex(options["--reference"]))
+    check_payment_view(consumption, command, report)
     view, expected_view, true_status = command.parse_output(), None, FAILURE
     if consumption:
         height, index, receipt = consumption

@@ -453,11 +453,18 @@ def test_damaged_log_is_unreadable(directory: Path, damage: Callable[[bytes], by
 
 
 @use_clearing_day
-def test_nested_cancel_receipt_is_checked(directory: Path) -> None:
-    for fields, expected_checks in [({}, set()), ({"from_balance": "1"}, {"receipt"})]:
-        history = load_history(directory)
-        command = next(each for each in list_commands(history, "transfer", 1) if "cancelled reference" in each.stderr)
-        order = command.arguments.split(" --to ")[0].removeprefix("transfer")
-        receipt = list_commands(history, f"cancel{order}", 0)[0].parse_output()
-        command.stdout = json.dumps({"cancel": receipt | fields}).encode()
-        assert set(check_history(history, 2).violation_counts) == expected_checks
+@pytest.mark.parametrize(
+    ("receipt_fields", "view_fields"),
+    [({}, {}), ({"from_balance": "1"}, {}), ({}, {"state": "settled"}), ({}, {"paid": "1"}), ({}, {"index": -1})],
+)
+def test_nested_cancel_is_checked(directory: Path, receipt_fields: Json, view_fields: Json) -> None:
+    history = load_history(directory)
+    command = next(each for each in list_commands(history, "transfer", 1) if "cancelled reference" in each.stderr)
+    order = command.arguments.split(" --to ")[0].removeprefix("transfer")
+    receipt = list_commands(history, f"cancel{order}", 0)[0].parse_output()
+    view = {name: receipt[name] for name in ("id", "height", "index", "from", "reference")}
+    view |= {"state": "cancelled", "operation": "cancel", "is_complete": True}
+    view |= dict.fromkeys(("amount", "paid", "held", "returned"), "0")
+    command.stdout = json.dumps({"cancel": receipt | receipt_fields, "view": view | view_fields}).encode()
+    expected_checks = {"receipt"} if receipt_fields or view_fields else set()
+    assert set(check_history(history, 2).violation_counts) == expected_checks

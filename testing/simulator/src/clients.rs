@@ -9,7 +9,7 @@ use qledger_types::{
 
 use crate::Checked;
 use crate::node::NodeIndex;
-use crate::world::{Task, World};
+use crate::world::{Task, World, trace};
 
 const MAX_SUBMISSION_GAP_MS: u64 = 500;
 const RETRY_DELAY_MS: u64 = 2000;
@@ -94,6 +94,8 @@ impl World {
             let pending = Submission { transaction, id, node, incarnation, time_ms: self.now_ms, is_at_observer };
             self.clients.pending.insert(transaction.body.reference, pending);
         }
+        let references = transactions.iter().map(|transaction| u128::from_be_bytes(transaction.body.reference.0));
+        trace!(self, "node {node} accepts the references {:x?}", Vec::from_iter(references));
         if transactions.is_empty() { Ok(()) } else { self.step_node(node, Event::Intake(transactions[..].into())) }
     }
 

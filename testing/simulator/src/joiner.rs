@@ -8,6 +8,9 @@ use crate::node::NodeIndex;
 use crate::world::{Task, World, trace};
 use crate::{Counter, Fault};
 
+/// Nodes rightly refuse a joiner whose executor or clock is wrong, so the operators stop this long after the heal time.
+const ADMISSION_TIMEOUT_MS: u64 = 10_000;
+
 #[derive(Clone)]
 pub enum Join {
     /// `absent` is down, and the operators wait until the nodes admit `addition`.
@@ -57,7 +60,8 @@ impl World {
         if self.join.is_some() || node >= joiner || is_seed || !has_one_node || !have_all_recovered {
             return;
         }
-        if !self.can_finalize(u8::MAX, is_honest_voter) {
+        // `node` could hold the only intact copy of a damaged batch.
+        if !self.can_finalize(u8::MAX, is_honest_voter) || self.coverage.get_count(Counter::BatchDamaged) > 0 {
             return;
         }
         // The joiner doubles the stake of the smallest other implementation, which then agrees only with its vote.
@@ -83,12 +87,10 @@ impl World {
                             && check_readiness(&status.membership, &addition, &status.ready_nodes).is_ok()
                     })
                 };
-                if !(0..self.scenario.stakes.len()).any(is_admitted) {
-                    return;
-                }
-                if self.approve_change(addition) {
+                let is_admitted = (0..self.scenario.stakes.len()).any(is_admitted);
+                if is_admitted && self.approve_change(addition) {
                     self.join = Some(Join::Submitted { absent });
-                } else {
+                } else if is_admitted || self.now_ms >= self.scenario.heal_ms + ADMISSION_TIMEOUT_MS {
                     self.finish_join(absent);
                 }
             }

@@ -1,15 +1,16 @@
-//! A faulty validator: the production node, plus 60 full batches with duplicate transactions in its own lane.
+//! A faulty validator: the production node, plus full batches with duplicate transactions in its own lane.
 //!
-//! Usage: `faulty-duplicator NODE_TOML QLEDGER_PROGRAM SIGNAL_DIRECTORY next-batch|same-batch`
+//! Usage: `faulty-duplicator NODE_TOML QLEDGER_PROGRAM SIGNAL_DIRECTORY next-batch|same-batch [BATCH_COUNT]`
 //!
 //! Every third row is a duplicate. With `next-batch` it is in the batch after that of its original.
-//! Once `SIGNAL_DIRECTORY/send` exists, it sends batches 60 down to 2. Once `link` exists, it sends batch 1.
+//! Once `SIGNAL_DIRECTORY/send` exists, it sends batches `BATCH_COUNT` down to 2. Once `link` exists, it sends batch 1.
 
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
 use parking_lot::Mutex;
+use qledger_chaos::harness::FIRST_BYZANTINE_SENDER;
 use qledger_execution::Program;
 use qledger_node::key_file::read_key;
 use qledger_node::{Config, Interceptor};
@@ -18,7 +19,7 @@ use qledger_types::{
     Action, Batch, Hash, LaneTip, Message, PublicKey, Reference, SecretKey, Transaction, TransactionBody,
 };
 
-const BATCH_COUNT: usize = 60;
+const DEFAULT_BATCH_COUNT: usize = 60;
 const TRIPLES_PER_BATCH: usize = 1365;
 const SEND_INTERVAL_MS: u64 = 250;
 /// A body of version 1 with this expiry executes at every height up to it.
@@ -48,15 +49,15 @@ impl Interceptor for FaultyDuplicator {
 /// A validly signed transaction of an account that does not exist, so its receipt is `unknown_sender`.
 fn sign_transaction(chain_id: &Hash, key: &SecretKey) -> Transaction {
     let action = Action::OpenAccount { key: PublicKey(rand::random()), amount: rand::random() };
-    let from = rand::random_range(1 << 30..1 << 31);
+    let from = rand::random_range(FIRST_BYZANTINE_SENDER..1 << 31);
     let body = TransactionBody::new(from, key.get_public_key(), action, Reference(rand::random()), EXPIRY_HEIGHT);
     TransactionBody { deadline_ms: rand::random::<u64>().into(), ..body }.sign(chain_id, key)
 }
 
 fn main() -> Result<()> {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
-    let [config_path, program_path, signal_directory, placement] = &arguments[..] else {
-        bail!("expected NODE_TOML QLEDGER_PROGRAM SIGNAL_DIRECTORY next-batch|same-batch");
+    let [config_path, program_path, signal_directory, placement, batch_count @ ..] = &arguments[..] else {
+        bail!("expected NODE_TOML QLEDGER_PROGRAM SIGNAL_DIRECTORY next-batch|same-batch [BATCH_COUNT]");
     };
     let mut config = Config::load(config_path.as_ref())?;
     let genesis = config.load_genesis()?;
@@ -68,7 +69,7 @@ fn main() -> Result<()> {
     let lane = genesis.build_membership().find_by_key(&key.get_public_key()).context("the key is not in genesis")?;
     let sender_keys = [1, 2].map(|byte| SecretKey::from_seed(&[byte; 32]));
     let (mut batches, mut parent, mut previous_pairs) = (Vec::new(), LaneTip::EMPTY, None);
-    for _ in 0..BATCH_COUNT {
+    for _ in 0..batch_count.first().map_or(Ok(DEFAULT_BATCH_COUNT), |count| count.parse())? {
         let sign_pair = |_| sender_keys.each_ref().map(|key| sign_transaction(&chain_id, key));
         let pairs: Vec<_> = (0..TRIPLES_PER_BATCH).map(sign_pair).collect();
         let originals =

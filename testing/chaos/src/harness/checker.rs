@@ -66,6 +66,9 @@ pub(super) struct Checker<'a> {
     summary: Summary,
 }
 
+/// No network has an account with this id or a higher one.
+pub const FIRST_BYZANTINE_SENDER: u32 = 1 << 30;
+
 /// The release of a hold has none. The replay checks its receipt.
 fn has_transaction(receipt: &Receipt) -> bool {
     receipt.get_kind() != Some(qledger_types::TransactionKind::Release)
@@ -305,6 +308,11 @@ impl<'a> Checker<'a> {
     }
 
     fn check_receipt(&mut self, history: &History, index: u32, receipt: &Receipt) -> Result<(), (Promise, String)> {
+        let has_absent_sender =
+            receipt.from.get() >= FIRST_BYZANTINE_SENDER && receipt.status == qledger_types::STATUS_UNKNOWN_SENDER;
+        if history.has_byzantine_transactions && has_absent_sender {
+            return Ok(());
+        }
         // A duplicate has the reference of another transaction.
         let find_duplicate = || {
             let is_match = |sent: &Transaction| {

@@ -118,6 +118,8 @@ pub struct History {
     pub former_byzantine_nodes: BTreeSet<usize>,
     /// The nodes that answered `unknown` for a transaction.
     pub nodes_with_unknown_outcome: BTreeSet<usize>,
+    /// A Byzantine validator puts transactions of accounts that do not exist into its lane.
+    pub has_byzantine_transactions: bool,
     pub sent_count: u64,
     pub unresolved_count: u64,
     /// Counts each refusal of a transaction, also if it was admitted later.

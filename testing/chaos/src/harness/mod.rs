@@ -18,7 +18,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-pub use checker::Summary;
+pub use checker::{FIRST_BYZANTINE_SENDER, Summary};
 pub use executors::*;
 pub use history::*;
 pub use load::Load;

@@ -9,6 +9,7 @@ mod dead_proposer;
 mod dispute;
 mod duplicate_node;
 mod equivocation;
+mod faulty_lane;
 mod faulty_nodes;
 mod full_disk;
 mod isolated_witness;
@@ -65,6 +66,7 @@ pub const SCENARIOS: &[Scenario] = &[
     dead_proposer::SCENARIO,
     client_failover::SCENARIO,
     withheld_batches::SCENARIO,
+    faulty_lane::SCENARIO,
     linearizable_reads::SCENARIO,
     split_brain_reads::SCENARIO,
     crash_all::SCENARIO,
