@@ -48,6 +48,8 @@ pub struct Lane {
     pub(crate) proposed_tips: BTreeSet<LaneTip>,
     /// With their ordinals. They stay in the log, because a block that this node has not seen may include them.
     evicted: BTreeMap<LaneTip, u64>,
+    /// The parent of each batch whose stored copy is lost, which shows when a block orphans its held descendants.
+    lost_parents: BTreeMap<LaneTip, LaneTip>,
     pub(crate) next_eviction_ms: u64,
     /// The last admitted ordinal and the count of finalized heights, when a block last included this lane.
     pub(crate) last_inclusion: (u64, u64),
@@ -67,6 +69,7 @@ impl Lane {
             fork_count: 0,
             proposed_tips: BTreeSet::new(),
             evicted: BTreeMap::new(),
+            lost_parents: BTreeMap::new(),
             next_eviction_ms: 0,
             last_inclusion: (0, 0),
             bucket: TokenBucket::default(),
@@ -197,6 +200,7 @@ impl Lane {
         self.transaction_count = self.transaction_count.saturating_add(u64::from(entry.transaction_count));
         self.batches.insert(batch, entry);
         self.evicted.remove(&batch);
+        self.lost_parents.remove(&batch);
         self.extend_chain();
     }
 
@@ -267,10 +271,16 @@ impl Lane {
         self.transaction_count = self.transaction_count.saturating_sub(entry.transaction_count.into());
     }
 
+    /// Each held batch with its parent, in ascending order.
+    fn list_parents(&self) -> impl Iterator<Item = (LaneTip, LaneTip)> {
+        self.batches.iter().map(|(batch, entry)| (*batch, get_parent(batch, entry)))
+    }
+
     /// Removes the batches with `hashes`, and returns whether any was held. Their descendants become detached.
     pub(crate) fn forget_batches(&mut self, hashes: &BTreeSet<Hash>) -> bool {
-        let lost = Vec::from_iter(self.batches.keys().copied().filter(|batch| hashes.contains(&batch.hash)));
-        for batch in &lost {
+        let lost = Vec::from_iter(self.list_parents().filter(|(batch, _)| hashes.contains(&batch.hash)));
+        for (batch, parent) in &lost {
+            self.lost_parents.insert(*batch, *parent);
             if self.is_preferred(batch) {
                 self.truncate_preferred(batch.sequence.saturating_sub(1));
             }
@@ -302,16 +312,20 @@ impl Lane {
         let included: Vec<LaneTip> = self.walk_back(tip).map(|(batch, _)| batch).collect();
         included.iter().for_each(|batch| self.remove_batch(batch));
         self.finalized = tip;
-        self.evicted = self.evicted.split_off(&LaneTip { sequence: tip.sequence.saturating_add(1), hash: Hash::ZERO });
+        let first_unfinalized = LaneTip { sequence: tip.sequence.saturating_add(1), hash: Hash::ZERO };
+        self.evicted = self.evicted.split_off(&first_unfinalized);
+        self.lost_parents = self.lost_parents.split_off(&first_unfinalized);
 
         if self.batches.len() > self.preferred_branch.len() {
             let mut ruled_out = BTreeSet::new();
-            for (batch, entry) in &self.batches {
-                let parent = get_parent(batch, entry);
+            let mut parents = Vec::from_iter(self.list_parents().chain(self.lost_parents.clone()));
+            parents.sort();
+            for (batch, parent) in parents {
                 if (parent.sequence <= tip.sequence && parent != tip) || ruled_out.contains(&parent) {
-                    ruled_out.insert(*batch);
+                    ruled_out.insert(batch);
                 }
             }
+            ruled_out.retain(|batch| self.lost_parents.remove(batch).is_none());
             for batch in ruled_out {
                 self.remove_batch(&batch);
                 let is_certain = batch.sequence >= certain_sequence;
