@@ -36,7 +36,7 @@ fn test_bug_402_overlong_lane_does_not_halt_finality() {
     let coverage = run_schedules(1, |scenario| {
         scenario.stakes = vec![(0, 1), (1, 1), (2, 1), (3, 1)];
         (scenario.byzantine, scenario.behaviors) = ([3].into(), vec![Behavior::SendToNobody]);
-        (scenario.small_batch_count, scenario.heal_ms) = (65_537, 35_000);
+        (scenario.small_batch_count, scenario.heal_ms, scenario.has_permanent_faults) = (65_537, 35_000, true);
         scenario.script = vec![(2000, ScriptedFault::SendSmallBatches { node: 3 })];
     });
     assert!(coverage.get_count(Counter::FinalizedFloodTransactions) >= 2048, "{coverage:?}");
