@@ -55,7 +55,11 @@ pub async fn admit_transactions(
     transactions: impl AsRef<[Transaction]> + Send + 'static,
     allow_incomplete_history: bool,
 ) -> ApiResult<Lookup> {
-    context.require_version_1_results(ledger).await?;
+    let has_reference = transactions
+        .as_ref()
+        .iter()
+        .any(|Transaction { body, .. }| body.is_unique() || body.reference != Reference::ZERO);
+    context.require_version_1_results(ledger, has_reference).await?;
     let lifetimes = Lifetimes::read_limits(context, ledger, ledger.get_height());
     let required_height =
         transactions.as_ref().iter().map(|transaction| lifetimes.compute_required_height(&transaction.body)).max();

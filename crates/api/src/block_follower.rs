@@ -33,7 +33,7 @@ async fn follow_ledger(context: &Arc<Context>, ledger: Arc<Ledger>) {
         && let Some(ledger) = weak_ledger.upgrade()
     {
         // The first submission may come during a partition. It repeats a check that fails here.
-        _ = context.require_version_1_results(&ledger).await;
+        _ = context.require_version_1_results(&ledger, false).await;
         let (context, last_height) = (Arc::clone(context), *heights.borrow_and_update());
         let first_height = recorded_height.max(last_height.saturating_sub(MAX_LAG_BLOCK_COUNT)) + 1;
         let work = move || (first_height..=last_height).for_each(|height| record_block(&context, &ledger, height));

@@ -149,9 +149,15 @@ impl Context {
 
     /// Under rule version 2, fails until `ledger` has every body of version 1 that settled before this node started.
     /// No payment window has those, so only the entry node can match one to its retry.
-    pub async fn require_version_1_results(&self, ledger: &Ledger) -> ApiResult<()> {
-        let rule_version = ledger.get_head().tip.registry.membership.get_rule_version();
-        if rule_version == 2 && !self.has_passed_barrier.load(Ordering::Relaxed) {
+    ///
+    /// A ledger of rule version 1 may lack the upgrade, so there every submission that `has_reference` needs a barrier.
+    pub async fn require_version_1_results(&self, ledger: &Ledger, has_reference: bool) -> ApiResult<()> {
+        let needs_barrier = match ledger.get_head().tip.registry.membership.get_rule_version() {
+            1 => has_reference,
+            2 => !self.has_passed_barrier.load(Ordering::Relaxed),
+            _ => false,
+        };
+        if needs_barrier {
             self.get_ledger_for_read(None).await?;
             self.has_passed_barrier.store(true, Ordering::Relaxed);
         }
