@@ -8,7 +8,6 @@ from cluster import Cluster
 from cluster_operations import wrap_tree_executor
 from devnet_process import require_program
 from polling import poll_until, wait_for_value
-from regression import check_regression, mark_known_bug
 
 FORGED_LINE = "2030-01-01T00:00:00.000000Z ERROR this line is from the executor"
 # It clears the parent-death signal, runs the real executor, and then stays for 20 s.
@@ -53,12 +52,10 @@ def test_bug_705_executor_cannot_flood_the_log():
         assert len(cluster.read_log(3)) < 1_000_000
 
 
-@pytest.mark.extended("needs 8 GiB of memory")
-@mark_known_bug(705)
+@pytest.mark.extended("needs 5 GiB of memory")
 def test_bug_705_executor_with_excessive_memory_is_killed():
-    source = "import subprocess, sys\nleak = b'x' * (8 << 30)\nsubprocess.run([sys.argv[1]])"
+    source = "import subprocess, sys\nleak = b'x' * (5 << 30)\nsubprocess.run([sys.argv[1]])"
     with Cluster() as cluster:
         wrap_tree_executor(cluster, source)
-        cluster.start_network()
-        with check_regression():
-            assert poll_until(lambda: "the executor was killed" in cluster.read_log(3), 20)
+        cluster.start_nodes(*cluster.indexes)
+        assert poll_until(lambda: "MiB of memory, expected at most" in cluster.read_log(3), 20)

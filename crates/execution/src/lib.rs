@@ -2,12 +2,14 @@
 
 mod conformance;
 mod diagnostics;
+mod memory_limit;
 mod pipe;
 mod process;
 mod sandbox;
 mod worker;
 
 pub use conformance::{VectorOutcome, check_conformance};
+pub use memory_limit::StateSize;
 pub use pipe::{ExecutorError, Program};
 pub use process::ExecutorProcess;
 pub use sandbox::{check_private_paths, check_sandbox_support};

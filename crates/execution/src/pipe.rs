@@ -70,7 +70,7 @@ pub(crate) type Result<T> = std::result::Result<T, ExecutorError>;
 
 pub(crate) struct Pipe {
     child: Child,
-    group: ProcessGroup,
+    pub(crate) group: ProcessGroup,
     input: Option<ChildStdin>,
     output: ChildStdout,
     is_cancelled: Arc<AtomicBool>,

@@ -51,7 +51,8 @@ pub struct ExecutorProcess {
 }
 
 impl ExecutorProcess {
-    /// `checkpoint_path` is the only data file that the sandbox lets the executor read.
+    /// `checkpoint_path` is the only data file that the sandbox lets the executor read. The size of the state is
+    /// unknown here, so its memory has no limit until [`Self::set_memory_limit`].
     pub fn start(
         program: &Program,
         chain_id: &Hash,
@@ -59,6 +60,12 @@ impl ExecutorProcess {
         checkpoint_path: Option<&Path>,
     ) -> Result<Self> {
         Self::negotiate_version(program, chain_id, thread_count, checkpoint_path, &Arc::default())
+            .inspect(|process| process.set_memory_limit(u64::MAX))
+    }
+
+    /// For the executor and its descendants together.
+    pub fn set_memory_limit(&self, max_bytes: u64) {
+        self.pipe.group.set_memory_limit(max_bytes);
     }
 
     /// Starts the program with the highest rule version that it accepts (X4).

@@ -12,6 +12,7 @@ use parking_lot::{Condvar, Mutex};
 use qledger_replica::{Event, ExecutionRequest, ExecutorId};
 use qledger_types::{Batch, FinalizedBlock, Hash, Height, Outputs, Value, WriteSet};
 
+use crate::memory_limit::{MemoryLimit, StateSize};
 use crate::pipe::MAX_REQUEST_BYTES;
 use crate::{ExecutorProcess, Program};
 
@@ -24,12 +25,15 @@ const MAX_MERGED_RECEIPTS: usize = 1 << 20;
 const LEDGER_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// How often an idle worker checks that its process runs, and a waiting one that the preceding import has ended.
 const PROCESS_POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// The memory limit's slack covers the growth of the state in this time.
+const MEASUREMENT_INTERVAL: Duration = Duration::from_secs(2);
 
 /// A certified state, as a checkpoint and the changes since.
 pub struct StateExport {
     pub checkpoint_path: PathBuf,
     pub checkpoint_height: Height,
     pub checkpoint_root: Hash,
+    pub checkpoint_size: StateSize,
     /// Fails if the file at `checkpoint_path` is damaged, and keeps it from being deleted until it is dropped.
     pub verify_file: Box<dyn Fn() -> Result<()> + Send>,
     /// Its `new_height` equals `checkpoint_height` if nothing changed.
@@ -40,6 +44,8 @@ pub struct StateExport {
 /// What a worker reads from the node's ledger.
 pub trait ChainSource: Send + Sync {
     fn export_state(&self) -> Result<StateExport>;
+    /// At the durable tip. It may wait for a block that is being applied.
+    fn measure_state(&self) -> StateSize;
     /// `None` above the durable tip. A pruned or damaged block is an error.
     fn load_block(&self, height: Height) -> Result<Option<Arc<FinalizedBlock>>>;
     /// `None` if the batch is missing or damaged.
@@ -197,6 +203,8 @@ struct Follower<'a> {
     height: Height,
     /// The executed block at `height + 1`.
     pending: Option<Value>,
+    memory_limit: MemoryLimit,
+    measurement_time: Instant,
 }
 
 impl<'a> Follower<'a> {
@@ -206,8 +214,14 @@ impl<'a> Follower<'a> {
         let export = options.source.export_state()?;
         let export_ms = start.elapsed().as_millis();
         let path = Some(export.checkpoint_path.as_path());
-        let start_process =
-            || ExecutorProcess::negotiate_version(program, chain_id, *thread_count, path, &shared.is_stopped);
+        let (mut memory_limit, measurement_time) = (MemoryLimit::default(), Instant::now());
+        memory_limit.record_state(export.checkpoint_size);
+        memory_limit.record_state(options.source.measure_state());
+        memory_limit.record_request(export.write_set.changes.len());
+        let start_process = || {
+            ExecutorProcess::negotiate_version(program, chain_id, *thread_count, path, &shared.is_stopped)
+                .inspect(|process| process.set_memory_limit(memory_limit.compute_bytes()))
+        };
         let mut process = start_process()?;
         process.check_name(name, &options.registered_names)?;
         if let Some(predecessor) = predecessor {
@@ -255,7 +269,13 @@ impl<'a> Follower<'a> {
             });
         }
         (options.send_event)(Event::ExecutorReady(options.executor));
-        Ok(Self { options, shared, process, height, pending: None })
+        Ok(Self { options, shared, process, height, pending: None, memory_limit, measurement_time })
+    }
+
+    /// Precedes a request with `record_count` transactions or changes.
+    fn raise_memory_limit(&mut self, record_count: usize) {
+        self.memory_limit.record_request(record_count);
+        self.process.set_memory_limit(self.memory_limit.compute_bytes());
     }
 
     fn serve_mailbox(mut self) -> Result<()> {
@@ -267,6 +287,10 @@ impl<'a> Follower<'a> {
                 return Ok(());
             } else if self.height < finalized_height {
                 drop(mailbox);
+                if self.measurement_time.elapsed() >= MEASUREMENT_INTERVAL {
+                    self.memory_limit.record_state(self.options.source.measure_state());
+                    self.measurement_time = Instant::now();
+                }
                 self.advance_height(finalized_height)?;
             } else if let Some((request, with_outputs)) =
                 mailbox.request.take_if(|(request, _)| request.height <= self.height + 1)
@@ -317,6 +341,7 @@ impl<'a> Follower<'a> {
             blocks.push(next.outputs.clone());
         }
         let merged = WriteSet::merge_outputs(self.height, blocks.iter().map(Arc::as_ref));
+        self.raise_memory_limit(receipt_count);
         let root = self.process.apply_write_set(&merged)?;
         (self.options.record_duration)("apply", start.elapsed());
         compare_with_certificate(self.height, root, expected_root)
@@ -346,6 +371,7 @@ impl<'a> Follower<'a> {
         let loaded = Vec::from_iter(loaded.into_iter().flatten());
         let batches: Vec<_> = loaded.iter().map(|batch| batch.get_transactions()).collect();
         self.discard_pending()?;
+        self.raise_memory_limit(batches.iter().map(|batch| batch.len()).sum());
         let (result, outputs) = self
             .process
             .execute_block(request.height, request.time_ms, request.settings.as_ref(), &batches, with_outputs)

@@ -216,6 +216,12 @@ impl CertifiedState {
         (account_bytes + windows.replay.count_segment_bytes() + windows.payments.count_segment_bytes()) as u64
     }
 
+    /// Of both windows. Waits for a running apply.
+    pub fn count_window_hashes(&self) -> u64 {
+        let windows = self.shared.windows.lock();
+        windows.replay.count_hashes() + windows.payments.count_hashes()
+    }
+
     /// Freezes the current height for a checkpoint, without copying it. At most one job exists at a time.
     pub fn begin_checkpoint(&self) -> Result<CheckpointJob, StateError> {
         CheckpointJob::new(&self.shared)

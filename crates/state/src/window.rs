@@ -181,6 +181,10 @@ impl Window {
         }
     }
 
+    pub fn count_hashes(&self) -> u64 {
+        self.buckets.values().map(|bucket| bucket.hash_count).sum()
+    }
+
     pub fn count_segment_bytes(&self) -> usize {
         self.buckets.values().flat_map(|bucket| &bucket.segments).map(|segment| size_of_val(&**segment)).sum()
     }

@@ -17,7 +17,7 @@ use landlock::{
 };
 
 use self::paths::ReadablePaths;
-pub(crate) use self::resources::{ProcessGroup, raise_oom_score};
+pub(crate) use self::resources::{BASE_MEMORY_BYTES, ProcessGroup, raise_oom_score};
 use crate::Program;
 
 const SANDBOX_VARIABLE: &str = "QLEDGER_EXECUTOR_SANDBOX";

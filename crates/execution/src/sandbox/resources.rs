@@ -5,7 +5,8 @@
 use std::fs;
 use std::io::{self, Write};
 use std::os::fd::{AsRawFd, OwnedFd};
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock, mpsc};
 use std::thread::JoinHandle;
 use std::time::Duration;
@@ -16,6 +17,8 @@ const MAX_EXCESS_SAMPLES: usize = 3;
 /// Runnable threads for wrappers and I/O, beyond twice `thread_count` and one per core.
 const SPARE_THREAD_COUNT: usize = 8;
 const MAX_IDLE_THREAD_COUNT: usize = 512;
+/// The memory limit with an empty state. The specification allows 3 GiB for any state up to 40M accounts.
+pub(crate) const BASE_MEMORY_BYTES: u64 = 4 << 30;
 const F_SETSIG: libc::c_int = 10;
 
 /// Makes the kernel kill the calling process and its descendants first when memory runs out. It does not allocate,
@@ -29,6 +32,7 @@ pub(crate) struct ProcessGroup {
     /// `None` once the group was killed.
     id: Option<libc::pid_t>,
     violation: Arc<OnceLock<String>>,
+    max_memory_bytes: Arc<AtomicU64>,
     /// Dropping the sender stops the thread.
     monitor: Option<(mpsc::Sender<()>, JoinHandle<()>)>,
     /// Both ends of a pipe, whose closing kills the group.
@@ -37,7 +41,14 @@ pub(crate) struct ProcessGroup {
 
 impl ProcessGroup {
     pub fn new(leader_id: u32) -> Self {
-        Self { id: Some(leader_id.cast_signed()), violation: Arc::default(), monitor: None, exit_pipe: Vec::new() }
+        let max_memory_bytes = Arc::new(BASE_MEMORY_BYTES.into());
+        Self {
+            id: Some(leader_id.cast_signed()),
+            violation: Arc::default(),
+            max_memory_bytes,
+            monitor: None,
+            exit_pipe: Vec::new(),
+        }
     }
 
     /// Makes the kernel kill the group when this process ends. A parent-death signal reaches only the leader, which
@@ -58,13 +69,18 @@ impl ProcessGroup {
         Ok(())
     }
 
-    /// Kills the group once it has far more threads than `thread_count` (X4) allows.
+    pub fn set_memory_limit(&self, max_bytes: u64) {
+        self.max_memory_bytes.store(max_bytes, Ordering::Relaxed);
+    }
+
+    /// Kills the group once it exceeds its memory limit, or has far more threads than `thread_count` (X4) allows.
     pub fn start_monitor(&mut self, thread_count: usize) -> io::Result<()> {
         let Some(id) = self.id else { return Ok(()) };
         let max_runnable = 2 * thread_count + count_visible_cores() + SPARE_THREAD_COUNT;
         let (violation, (sender, receiver)) = (Arc::clone(&self.violation), mpsc::channel());
+        let max_memory_bytes = Arc::clone(&self.max_memory_bytes);
         let thread = std::thread::Builder::new().name("exec-monitor".into()).spawn(move || {
-            if let Some(message) = wait_for_violation(id, max_runnable, &receiver) {
+            if let Some(message) = wait_for_violation(id, max_runnable, &max_memory_bytes, &receiver) {
                 violation.get_or_init(|| message);
                 kill_group(id);
             }
@@ -105,10 +121,19 @@ fn kill_group(id: libc::pid_t) {
     unsafe { libc::killpg(id, libc::SIGKILL) };
 }
 
-fn wait_for_violation(group_id: libc::pid_t, max_runnable: usize, stop: &mpsc::Receiver<()>) -> Option<String> {
+fn wait_for_violation(
+    group_id: libc::pid_t,
+    max_runnable: usize,
+    max_memory_bytes: &AtomicU64,
+    stop: &mpsc::Receiver<()>,
+) -> Option<String> {
     let (max_total, mut excess_count) = (max_runnable + MAX_IDLE_THREAD_COUNT, 0);
     while stop.recv_timeout(SAMPLE_INTERVAL) == Err(mpsc::RecvTimeoutError::Timeout) {
-        let (total_count, runnable_count) = count_threads(group_id);
+        let members = list_members(group_id);
+        if let Some(message) = check_memory(&members, max_memory_bytes.load(Ordering::Relaxed)) {
+            return Some(message);
+        }
+        let (total_count, runnable_count) = count_threads(&members);
         excess_count = if runnable_count > max_runnable { excess_count + 1 } else { 0 };
         if total_count > max_total {
             return Some(format!("{total_count} threads, expected at most {max_total}"));
@@ -119,15 +144,50 @@ fn wait_for_violation(group_id: libc::pid_t, max_runnable: usize, stop: &mpsc::R
     None
 }
 
-/// Returns the group's threads, and the runnable ones. Any of them may exit during the scan.
-fn count_threads(group_id: libc::pid_t) -> (usize, usize) {
-    let list_entries = |path: &Path| fs::read_dir(path).into_iter().flatten().flatten();
+fn list_entries(path: &Path) -> impl Iterator<Item = fs::DirEntry> + use<> {
+    fs::read_dir(path).into_iter().flatten().flatten()
+}
+
+/// The `/proc` directories of the group's processes. Any of them may exit before it is read.
+fn list_members(group_id: libc::pid_t) -> Vec<PathBuf> {
     let members = list_entries(Path::new("/proc")).filter(|entry| {
         let process_id = entry.file_name().to_str().and_then(|name| name.parse().ok());
         // SAFETY: `getpgid` accesses no memory.
         process_id.is_some_and(|id| unsafe { libc::getpgid(id) } == group_id)
     });
-    let threads = members.flat_map(|process| list_entries(&process.path().join("task")));
+    members.map(|entry| entry.path()).collect()
+}
+
+/// Sums the fields `names` of a `/proc` file, in bytes. `None` if the file is unreadable or lacks one.
+fn sum_memory_fields(path: &Path, names: [&str; 3]) -> Option<u64> {
+    let bytes = fs::read(path).ok()?;
+    let text = String::from_utf8_lossy(&bytes);
+    let parse_field = |name| {
+        let value = text.lines().find_map(|line| line.strip_prefix(name))?;
+        value.trim().strip_suffix(" kB")?.parse::<u64>().ok().map(|kibibytes| kibibytes << 10)
+    };
+    names.into_iter().map(parse_field).sum()
+}
+
+/// Counts what the kernel cannot drop, so no mapped file.
+fn check_memory(members: &[PathBuf], max_bytes: u64) -> Option<String> {
+    let read_resident = |path: &PathBuf| sum_memory_fields(&path.join("status"), ["RssAnon:", "RssShmem:", "VmSwap:"]);
+    if members.iter().filter_map(read_resident).sum::<u64>() <= max_bytes {
+        return None;
+    }
+    // It counts the pages that a fork shares only once, but walks the page tables.
+    let read_proportional = |path: &PathBuf| {
+        sum_memory_fields(&path.join("smaps_rollup"), ["Pss_Anon:", "Pss_Shmem:", "SwapPss:"])
+            .or_else(|| read_resident(path))
+    };
+    let used_bytes: u64 = members.iter().filter_map(read_proportional).sum();
+    (used_bytes > max_bytes)
+        .then(|| format!("{} MiB of memory, expected at most {}", used_bytes >> 20, max_bytes >> 20))
+}
+
+/// Returns the threads of `members`, and the runnable ones.
+fn count_threads(members: &[PathBuf]) -> (usize, usize) {
+    let threads = members.iter().flat_map(|path| list_entries(&path.join("task")));
     threads.filter_map(|thread| fs::read(thread.path().join("stat")).ok()).fold((0, 0), |(total, runnable), stat| {
         // The state follows the thread's name, which is in parentheses and may hold any bytes.
         let is_runnable = stat.rsplit(|byte| *byte == b')').next().is_some_and(|fields| fields.starts_with(b" R"));

@@ -57,3 +57,22 @@ pub fn descendant_has_the_highest_oom_score_and_dies_with_the_executor() {
     let has_exited = || read_file("stat").map_or(true, |stat| stat.contains(") Z"));
     qledger_test_support::poll_blocking("the descendant exits", Duration::from_secs(30), has_exited);
 }
+
+/// An executor that never answers its import. It has 64 MiB, which it shares with five children for `duration_s`.
+fn import_with_memory_limit(max_bytes: u64, duration_s: u32) -> ExecutorError {
+    let source = format!(
+        "import os, time\nos.read(0, 49)\nos.write(1, b'\\1\\5' + bytes(7) + b'\\3\\0\\0\\0x')\n\
+         memory = b'x' * (64 << 20)\nfor _ in range(5):\n    if not os.fork(): break\ntime.sleep({duration_s})"
+    );
+    let program = Program { path: "/usr/bin/python3".into(), arguments: vec!["-c".into(), source] };
+    let mut process = ExecutorProcess::start(&program, &Hash::ZERO, 1, None).unwrap();
+    process.set_memory_limit(max_bytes);
+    process.import_checkpoint("/absent".as_ref()).unwrap_err()
+}
+
+pub fn test_bug_705_excessive_memory_is_killed_and_shared_pages_count_once() {
+    let error = import_with_memory_limit(48 << 20, 60);
+    assert!(error.to_string().contains("MiB of memory, expected at most 48"), "{error}");
+    let error = import_with_memory_limit(192 << 20, 5);
+    assert!(!matches!(error, ExecutorError::ResourceLimit(_)), "{error}");
+}

@@ -2,7 +2,7 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use anyhow::Result;
-use qledger_execution::{ChainSource, ExecutorProcess, Program, StateExport, Worker, WorkerOptions};
+use qledger_execution::{ChainSource, ExecutorProcess, Program, StateExport, StateSize, Worker, WorkerOptions};
 use qledger_replica::{Event, ExecutionRequest, ExecutorId};
 use qledger_types::WriteSet;
 use qledger_types::testing::derive_validator_key;
@@ -74,11 +74,16 @@ fn build_finalized(height: Height, result: ExecutionResult, outputs: Outputs) ->
 }
 
 impl ChainSource for Chain {
+    fn measure_state(&self) -> StateSize {
+        StateSize::default()
+    }
+
     fn export_state(&self) -> Result<StateExport> {
         let applied = self.blocks[..self.state_height as usize].iter().map(|finalized| &*finalized.outputs);
         Ok(StateExport {
             checkpoint_path: self.directory.path().join("checkpoint"),
             checkpoint_height: 0,
+            checkpoint_size: StateSize::default(),
             checkpoint_root: self.state_roots[0],
             verify_file: Box::new(|| Ok(())),
             write_set: WriteSet::merge_outputs(self.state_height, applied),
