@@ -17,6 +17,36 @@ Model testers and reviewers found them, on 04284e4 and in the fixes since.
 
 **Cost.** None expected, and none measured.
 
+## Fixed in the node and the client libraries
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| With `warm_cross_checks = false`, a cross-check that hung at its start halted the chain until its timeout | An importing executor was never a suspect | It is one after 4 s, and three times the node's longest import (C23). Counting failed rounds was rejected: every large import would start all other executors |
+| A node exited if a downloaded state was damaged before it opened | The installation treated damage as fatal | It opens its ledger again, and fetches another state |
+| At a thread limit a start aborted, or named no cause | The runtime panics if a thread cannot start | The start first runs as many threads as the node needs, and names the limits |
+| With a paused signer, a read was refused after 3 s, and blamed the replica thread | The wait for the signer had no result of its own | The signer's refusal is the barrier's result at 2 s |
+| A gap that no peer has slowed the recovery from the store | The uploader slept after each failed step | The recovery continues during that delay |
+| A start ran the program of an earlier swap that could read the key | It checked only the configured programs | It checks those of swaps too |
+| A call took 2 to 3 timeouts | Each step had its own | They share one, and 2 s for a last lookup (K28). A batch of over 16 payments keeps one per step, because a command keeps no progress and might never finish its lookups. The commands that send one order share it too, until they read related receipts |
+| A retry with a rotated key waited for the timeout while a node was down | A refusal ends a call only once every node gives one | After `wrong_key`, the client looks a single payment up at once |
+| A statement above the entry count was empty | No check | An error in both libraries |
+| The SDK's statement failed behind a rate limit | Each refusal restarted the page | A page ends with its last proved block |
+| The SDK reported a shorter chain's nodes as unavailable | Only a failed certificate prompted the comparison of chain ids | So does `height_not_reached` |
+| `transfer --json` printed nothing for a mismatch or an expiry | Both were only errors | It prints `mismatch` or `expired`. The latter has no test |
+
+**Tests.** `testing/regressions/test_bug_883_{nodes,clients}.py`, and `test_bug_883_*` in `crates/archive`.
+
+**Cost.** None measured. A start needs about 32 threads beyond its pools. A small call whose steps together exceed the timeout now fails.
+
+## Not defects
+
+| Report | Finding |
+|---|---|
+| HTTP/2 connections hold 4 MiB of unread bodies each | Every handler first reads its body, against `max_request_bytes`, or drops it. 100 connections sent 266 MiB at once to each of 7 targets, with and without a token. Anonymous memory grew by at most 6 MiB, and by 27 MiB for submissions with a budget of 8 MiB (measured, one run) |
+| A node without space for an import stays up without voting | It names the file and the cause, serves its peers, and votes once there is space, which is tested. Stopping would help nobody |
+| A rotation to an empty directory abstains while another validator is down | The key may have signed from a lost directory since it took effect, and nothing distinguishes the two cases. The operator guide says how to avoid it |
+| A stopped client of 04284e4 that holds the lock fails newer clients | It writes without comparing, so it could replace a head that they stored meanwhile by a lower one. They refuse instead (K2) |
+
 ## Open
 
 These have no expected-failure test. "Run" means that a tester saw it, often once. "Read" means from the code or specification.
@@ -26,25 +56,14 @@ These have no expected-failure test. "Run" means that a tester saw it, often onc
 |---|---|
 | When a needed validator's clock becomes 8 to 9 s off, the first block takes 63 to 75 s. Later ones take about the offset | Run |
 | A validator whose clock is 1.7 s behind stays ready. While it was needed, 6 blocks came in 12 s instead of 40 | Run |
-| Each HTTP/2 connection can hold 4 MiB of unread request bodies. No budget counts them, nor does the API's calculated bound of 5.2 GiB | Read |
-| With `warm_cross_checks = false`, a 7% implementation that hangs in its import halts the chain until the import's timeout: 43 s at 2M accounts, against 4 s by default | Run |
 | A jailed validator's second offence of one kind is never recorded, nor one at or below a pardon. That falls short of P5 | Read |
-| With `archive = true` and a gap that no peer has, the uploader sleeps 5 s after each 250 ms of recovery from the store, which then has about 5% of its rate | Run |
-| With its remote signer paused, a node refuses a read after 3 s instead of 2 s, and blames the replica thread | Run |
-| `account_openings_per_hour` gives each node's burst to simultaneous openings | Read |
-| A node without space for an import stays up without voting. Damage during a rebuild makes it exit. A start panics at a low `RLIMIT_NPROC` | Earlier |
-| A rotation to an empty directory abstains while another validator is down | Earlier |
-| A start does not repeat the check of private paths for the program of an earlier swap | Read |
+| `account_openings_per_hour` gives each node's burst to simultaneous openings. An exact limit needs a consensus rule | Read |
 
 | Clients | Evidence |
 |---|---|
-| The timeout applies to each of the survey, the lookup and the submission, so a node that fails late can make a call take 2 to 3 timeouts | Read |
-| A stopped client of 04284e4 that holds the state's lock makes newer clients fail at their timeout | Read |
 | `pay` prints the settled count of only the first ambiguous group, and the recovery needs each. The statement has them | Read |
 | `pay` waits at its exit for a write to a stalled disk | Read |
-| `transfer --json` prints no JSON for a reference that was used with other fields, or for an expired transaction | Read |
-| If its stored head is above another chain's height, the SDK reports that chain's nodes by `UnavailableError` at the timeout, instead of `WrongChainError`. Its `iterate_statement` is empty above the entry count, and fails behind nginx's `limit_req` | Earlier |
-| A retry with a rotated key waits while a node is down. A timeout discards the transitions that a client has verified | Earlier |
+| A retry of a bulk or group with a rotated key waits while a node is down. A timeout discards the transitions that a client has verified. Storing them before a survey has ended would let one node with former keys fix a false history | Earlier |
 
 | Operators | Evidence |
 |---|---|

@@ -125,12 +125,26 @@ impl Uploader {
                     Err(error) => {
                         self.archive.report_error(&error);
                         self.archive.record_failure();
-                        std::thread::sleep(RETRY_INTERVAL);
+                        self.recover_until(Instant::now() + RETRY_INTERVAL);
                     }
                 }
             }
         })?;
         Ok(handle)
+    }
+
+    /// The delay after a failed step. The failure may be a gap that only the recovery closes, so that continues.
+    fn recover_until(&mut self, end_time: Instant) {
+        let archive = Arc::clone(&self.archive);
+        while Instant::now() < end_time {
+            let _guard = archive.upload_lock.lock();
+            let ledger = self.ledger.upgrade().filter(|_| !self.is_stopped.load(Ordering::Relaxed));
+            let result = ledger.map_or(Ok(false), |ledger| self.recover_catalog(&ledger));
+            if !result.inspect_err(|error| archive.report_error(error)).unwrap_or(false) {
+                break;
+            }
+        }
+        std::thread::sleep(end_time.saturating_duration_since(Instant::now()));
     }
 
     /// Reports damage, and starts the completion of a volume that lacks batches.

@@ -34,7 +34,7 @@ impl Client {
         let parts =
             blocks.flat_map(|block| block.chunks(if block.len() > MAX_PROOFS_PER_BLOCK { block.len() } else { 1 }));
         let deadline =
-            Instant::now() + self.node_set.get_hedge_delay(RequestKind::Download, 0).min(self.node_set.options.timeout);
+            Instant::now() + self.node_set.get_hedge_delay(RequestKind::Download, 0).min(self.get_step_timeout());
         let earlier_errors = &errors_by_height.clone();
         let proofs = Vec::from_iter(parts.map(|part| async move {
             if let Some(error) = earlier_errors.get(&part[0].1.height) {

@@ -93,11 +93,15 @@ impl Client {
     }
 
     pub async fn get_latest_header(&self) -> Result<VerifiedHeader, ClientError> {
-        if !self.prepare_call().await? {
-            self.read_highest(|node| async move { Ok((self.fetch_latest_header(&node).await?.height, ())) }).await?;
-        }
-        let head = self.state.get_head();
-        self.state.save_head().await.map(|()| head)
+        self.limit_call(async move {
+            if !self.prepare_call().await? {
+                self.read_highest(|node| async move { Ok((self.fetch_latest_header(&node).await?.height, ())) })
+                    .await?;
+            }
+            let head = self.state.get_head();
+            self.state.save_head().await.map(|()| head)
+        })
+        .await
     }
 
     /// Waits, up to the timeout, for `height` to be finalized.
@@ -111,15 +115,18 @@ impl Client {
     /// Checks that `certified`, which comes from a proof or an archive, is in the history of the listed nodes.
     /// Returns their latest header.
     pub async fn confirm_header(&self, certified: &CertifiedHeader) -> Result<VerifiedHeader, ClientError> {
-        let (latest, height) = (self.get_latest_header().await?, certified.header.height);
-        // The source of `certified` may be one block ahead. If every node has pruned it, its certificate must suffice.
-        if height <= latest.height.saturating_add(1)
-            && let Err(error) = self.get_header(height).await
-            && error.get_code() != Some(ErrorCode::HistoryUnavailable)
-        {
-            return Err(error);
-        }
-        self.state.confirm_header(certified).map(|()| self.state.get_head())
+        self.limit_call(async move {
+            let (latest, height) = (self.get_latest_header().await?, certified.header.height);
+            // The source of `certified` may be one block ahead. If every node has pruned it, its certificate must suffice.
+            if height <= latest.height.saturating_add(1)
+                && let Err(error) = self.get_header(height).await
+                && error.get_code() != Some(ErrorCode::HistoryUnavailable)
+            {
+                return Err(error);
+            }
+            self.state.confirm_header(certified).map(|()| self.state.get_head())
+        })
+        .await
     }
 
     /// The membership that votes on the next block.
@@ -181,7 +188,10 @@ impl Client {
 
     /// Like [`Self::get_block_receipts`], without copying the cached list.
     pub async fn share_block_receipts(&self, height: Height) -> Result<Arc<Vec<Receipt>>, ClientError> {
-        self.get_header(height).await?;
-        self.run_call(RequestKind::Download, |node| async move { self.fetch_receipts(&node, height).await }).await
+        self.limit_call(async move {
+            self.get_header(height).await?;
+            self.run_call(RequestKind::Download, |node| async move { self.fetch_receipts(&node, height).await }).await
+        })
+        .await
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::failover::MAX_INTERACTIVE_TRANSACTIONS;
 use crate::tracker::{Sharing, Tracker};
@@ -16,6 +16,8 @@ const MAX_COALESCED_TRANSACTIONS: usize = 64;
 const BATCH_INTERVAL: Duration = Duration::from_millis(5);
 /// Above this many running batches the interval grows in proportion, so that a halt causes fewer requests, not more.
 const BASE_BATCH_COUNT: u32 = 16;
+/// Lets a batch that times out together with its call report the nodes' errors.
+const BATCH_ERROR_MARGIN: Duration = Duration::from_millis(250);
 
 /// One call's part of a batch.
 struct Participant {
@@ -49,6 +51,10 @@ impl Client {
             let batch_result = tokio::select! {
                 () = wait_until_closed => Ok(()),
                 result = result_receiver => result.unwrap_or(Ok(())),
+                () = sleep(self.get_step_timeout() + BATCH_ERROR_MARGIN) => Err(ClientError::Timeout {
+                    timeout: self.node_set.options.timeout,
+                    last_error: "the submission has no result yet".into(),
+                }),
             };
             if trackers.iter().any(Tracker::is_open) {
                 batch_result?;

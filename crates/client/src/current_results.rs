@@ -13,10 +13,13 @@ impl Client {
     /// Raises the verified height to every block that was final before this call. Unlike [`Self::get_latest_header`],
     /// it always needs the read barrier, so it fails at nodes that reach no supermajority.
     pub async fn get_linearizable_height(&self) -> Result<Height, ClientError> {
-        self.prepare_submission().await?;
-        let attempt = |node: RawClient| async move { self.fetch_latest_header(&node.with_min_height(0)).await };
-        self.node_set.collect_answers(RequestKind::Read, Fanout::All, attempt).await?;
-        self.state.save_head().await.map(|()| self.get_verified_height())
+        self.limit_call(async move {
+            self.prepare_submission().await?;
+            let attempt = |node: RawClient| async move { self.fetch_latest_header(&node.with_min_height(0)).await };
+            self.node_set.collect_answers(RequestKind::Read, Fanout::All, attempt).await?;
+            self.state.save_head().await.map(|()| self.get_verified_height())
+        })
+        .await
     }
 
     /// The outcome of each payment that has a result. `None` shows only that neither the payment nor an alias has

@@ -113,24 +113,29 @@ impl Client {
     /// A sender must check bodies that another built before it signs any. Fails unless they are the legs of `group`,
     /// and no sender's reference can settle twice. Their deadlines are not checked.
     pub async fn check_group(&self, group: &Group, bodies: &[TransactionBody]) -> Result<(), ClientError> {
-        let mut payments = group.list_payments().map_err(build_config_error)?;
-        // The preparer may have verified a later height than this client.
-        self.get_signing_height().await?;
-        let options = CheckOptions { min_unused_through: get_signed_height(bodies), ..CheckOptions::default() };
-        let search = self.check_references(&mut payments, options, Purpose::SigningGroup).await?;
-        if let Some(receipt) = payments.iter().find_map(|payment| search.receipts.get(&payment.id)) {
-            let (reference, from, height) = (receipt.reference, receipt.from, receipt.height);
-            let message = format!("reference {reference} already has a result in block {height}, for account {from}");
-            return Err(ClientError::Config(message));
-        }
-        search.require_complete()?;
-        let unused_through = payments.iter().map(|payment| payment.unused_through).min().flatten();
-        Group { unused_through, created_at_ms: None, ..group.clone() }.check_bodies(bodies)
+        self.limit_call(async move {
+            let mut payments = group.list_payments().map_err(build_config_error)?;
+            // The preparer may have verified a later height than this client.
+            self.get_signing_height().await?;
+            let options = CheckOptions { min_unused_through: get_signed_height(bodies), ..CheckOptions::default() };
+            let search = self.check_references(&mut payments, options, Purpose::SigningGroup).await?;
+            if let Some(receipt) = payments.iter().find_map(|payment| search.receipts.get(&payment.id)) {
+                let (reference, from, height) = (receipt.reference, receipt.from, receipt.height);
+                let message =
+                    format!("reference {reference} already has a result in block {height}, for account {from}");
+                return Err(ClientError::Config(message));
+            }
+            search.require_complete()?;
+            let unused_through = payments.iter().map(|payment| payment.unused_through).min().flatten();
+            Group { unused_through, created_at_ms: None, ..group.clone() }.check_bodies(bodies)
+        })
+        .await
     }
 
     /// The outcomes of a group that has a result. It signs nothing.
     pub async fn find_group(&self, group: &Group) -> Result<Option<Vec<TransactionOutcome>>, ClientError> {
-        self.check_legs(&mut group.list_payments().map_err(build_config_error)?, CheckOptions::ALWAYS_LOOK_UP).await
+        let mut legs = group.list_payments().map_err(build_config_error)?;
+        self.limit_call(self.check_legs(&mut legs, CheckOptions::ALWAYS_LOOK_UP)).await
     }
 
     async fn check_legs(
@@ -157,7 +162,7 @@ impl Client {
         get_public_key: impl Fn(AccountId) -> PublicKey,
     ) -> Result<PreparedGroup, ClientError> {
         let mut payments = group.list_payments().map_err(build_config_error)?;
-        if let Some(outcomes) = self.check_legs(&mut payments, CheckOptions::default()).await? {
+        if let Some(outcomes) = self.limit_call(self.check_legs(&mut payments, CheckOptions::default())).await? {
             return Ok(PreparedGroup::Decided(outcomes));
         }
         let build_transfer = |(payment, &Leg { from, to, amount })| {
@@ -169,15 +174,18 @@ impl Client {
 
     /// Like [`Self::send_payment`], with one outcome for each leg.
     pub async fn send_group(&self, group: &Group, keys: KeySource<'_>) -> Result<Vec<TransactionOutcome>, ClientError> {
-        let bodies = match self.prepare_group(group, |from| keys(from).get_public_key()).await? {
-            PreparedGroup::Unsigned(bodies) => bodies,
-            PreparedGroup::Decided(outcomes) => return Ok(outcomes),
-        };
-        let mut transactions = Vec::new();
-        for bulk in bodies.chunk_by(|left, right| left.key == right.key) {
-            let signed = sign_bulk(&self.get_chain_id(), &keys(bulk[0].from.get()), bulk);
-            transactions.extend(signed.map_err(build_config_error)?);
-        }
-        Ok(self.submit_chunk(&transactions, ExpiryPolicy::ReportUnknown).await)
+        self.limit_call(async move {
+            let bodies = match self.prepare_group(group, |from| keys(from).get_public_key()).await? {
+                PreparedGroup::Unsigned(bodies) => bodies,
+                PreparedGroup::Decided(outcomes) => return Ok(outcomes),
+            };
+            let mut transactions = Vec::new();
+            for bulk in bodies.chunk_by(|left, right| left.key == right.key) {
+                let signed = sign_bulk(&self.get_chain_id(), &keys(bulk[0].from.get()), bulk);
+                transactions.extend(signed.map_err(build_config_error)?);
+            }
+            Ok(self.submit_chunk(&transactions, ExpiryPolicy::ReportUnknown).await)
+        })
+        .await
     }
 }

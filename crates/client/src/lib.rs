@@ -10,6 +10,7 @@ mod coalescing;
 mod comparison;
 mod current_results;
 mod cutoff;
+mod deadline;
 mod error;
 mod expiry;
 mod failover;

@@ -18,10 +18,13 @@ impl Client {
     /// Looks a transaction up without sending it. It gives the outcome of its order. An id without a receipt may
     /// be mistyped, so only [`Self::submit_transaction`], which has the signed bytes, reports `Expired`.
     pub async fn get_transaction(&self, id: &TransactionId) -> Result<TransactionOutcome, ClientError> {
-        Ok(match self.find_receipt(id).await? {
-            Ok(proof) => self.resolve_receipt(&proof.receipt).await?,
-            Err(reason) => TransactionOutcome::Unknown { reason },
+        self.limit_call(async move {
+            Ok(match self.find_receipt(id).await? {
+                Ok(proof) => self.resolve_receipt(&proof.receipt).await?,
+                Err(reason) => TransactionOutcome::Unknown { reason },
+            })
         })
+        .await
     }
 
     /// Returns `None` if the nodes that answer have no receipt for `id`, which proves nothing.
@@ -31,21 +34,24 @@ impl Client {
 
     /// The proof of the transaction's own receipt, or else the nodes' reasons for having none.
     pub async fn find_receipt(&self, id: &TransactionId) -> Result<Lookup, ClientError> {
-        let attempt = |node: RawClient| self.fetch_lookup(node.with_min_height(self.get_verified_height()), id);
-        if let Ok(proof) = self.run_call(RequestKind::Read, attempt).await? {
-            return Ok(Ok(proof));
-        }
-        let answers = self.node_set.collect_answers(RequestKind::Download, Fanout::All, attempt).await?;
-        self.state.save_head().await?;
-        let (answer_count, mut reasons) = (answers.len(), BTreeSet::new());
-        for (_, lookup) in answers {
-            match lookup {
-                Ok(proof) => return Ok(Ok(proof)),
-                Err(reason) => reasons.insert(reason),
-            };
-        }
-        let (node_count, reasons) = (self.node_set.count_nodes(), Vec::from_iter(reasons).join("; "));
-        Ok(Err(format!("{answer_count} of {node_count} nodes answered, without a receipt for id {id}: {reasons}")))
+        self.limit_call(async move {
+            let attempt = |node: RawClient| self.fetch_lookup(node.with_min_height(self.get_verified_height()), id);
+            if let Ok(proof) = self.run_call(RequestKind::Read, attempt).await? {
+                return Ok(Ok(proof));
+            }
+            let answers = self.node_set.collect_answers(RequestKind::Download, Fanout::All, attempt).await?;
+            self.state.save_head().await?;
+            let (answer_count, mut reasons) = (answers.len(), BTreeSet::new());
+            for (_, lookup) in answers {
+                match lookup {
+                    Ok(proof) => return Ok(Ok(proof)),
+                    Err(reason) => reasons.insert(reason),
+                };
+            }
+            let (node_count, reasons) = (self.node_set.count_nodes(), Vec::from_iter(reasons).join("; "));
+            Ok(Err(format!("{answer_count} of {node_count} nodes answered, without a receipt for id {id}: {reasons}")))
+        })
+        .await
     }
 
     async fn fetch_lookup(&self, node: RawClient, id: &TransactionId) -> Result<Lookup, ClientError> {

@@ -10,7 +10,8 @@ use crate::{ClientError, ConnectionOptions};
 #[derive(Clone)]
 pub struct ClientOptions {
     pub connection: ConnectionOptions,
-    /// For one call, over all nodes and retries. In a proof of expiry it applies to each statement page.
+    /// For one call, over all steps, nodes and retries. Its last steps may take 2 s more. In a proof of expiry it applies
+    /// to each statement page.
     pub timeout: Duration,
     /// A node that does not answer a status request within this time is unavailable. A read is hedged after half of it.
     pub stall_timeout: Duration,

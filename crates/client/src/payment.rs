@@ -83,15 +83,18 @@ impl Client {
         key: PublicKey,
         action: Action,
     ) -> Result<TransactionBody, ClientError> {
-        check_new_key(&action)?;
-        if matches!(action, Action::MaskedFreeze { .. }) {
-            Box::pin(self.require_freeze_mask()).await?;
-        }
-        let (height, mut reference) = (self.refresh_window().await?.height, Reference(rand::random()));
-        if matches!(action, Action::Post { .. } | Action::Void { .. }) {
-            reference.0[..HOLD_ORDER_PREFIX.len()].copy_from_slice(HOLD_ORDER_PREFIX);
-        }
-        self.build_body(&Payment { unused_through: Some(height), ..Payment::new(from, reference, action) }, key)
+        self.limit_call(async move {
+            check_new_key(&action)?;
+            if matches!(action, Action::MaskedFreeze { .. }) {
+                Box::pin(self.require_freeze_mask()).await?;
+            }
+            let (height, mut reference) = (self.refresh_window().await?.height, Reference(rand::random()));
+            if matches!(action, Action::Post { .. } | Action::Void { .. }) {
+                reference.0[..HOLD_ORDER_PREFIX.len()].copy_from_slice(HOLD_ORDER_PREFIX);
+            }
+            self.build_body(&Payment { unused_through: Some(height), ..Payment::new(from, reference, action) }, key)
+        })
+        .await
     }
 
     /// Signs [`Self::build_new_body`], so each call is a new payment. Store the result before sending.
@@ -110,8 +113,8 @@ impl Client {
         self.send_payments(&[*payment], &|_| Arc::clone(&key)).await.remove(0)
     }
 
-    /// Like [`Self::send_payment`], for any count, signed in bulks. The timeout applies to each step of each chunk of
-    /// 4,096. The order of execution is not specified.
+    /// Like [`Self::send_payment`], for any count, signed in bulks. With over 16, the timeout applies to each step of
+    /// each chunk of 4,096. The order of execution is not specified.
     pub async fn send_payments(&self, payments: &[Payment], keys: KeySource<'_>) -> Vec<TransactionOutcome> {
         self.decide_payments(payments, keys, std::convert::identity, CheckOptions::default()).await
     }
@@ -135,7 +138,7 @@ impl Client {
         options: CheckOptions<'_>,
     ) -> Vec<TransactionOutcome> {
         let chunks = Vec::from_iter(payments.chunks(CLIENT_BATCH_TRANSACTIONS).map(|chunk| async move {
-            let outcomes = Box::pin(self.decide_chunk(chunk, keys, build_request, options)).await;
+            let outcomes = self.limit_batch(chunk.len(), self.decide_chunk(chunk, keys, build_request, options)).await;
             outcomes.unwrap_or_else(|error| vec![TransactionOutcome::from_error(error); chunk.len()])
         }));
         stream::iter(chunks).buffered(MAX_CONCURRENT_CHUNKS).concat().await

@@ -102,7 +102,7 @@ impl Client {
                 }
             }
         };
-        tokio::time::timeout(self.node_set.options.timeout, retries).await.unwrap_or(false)
+        tokio::time::timeout(self.get_step_timeout(), retries).await.unwrap_or(false)
     }
 
     /// Fails if `node` lacks a block that could change the result that it reports for a payment.

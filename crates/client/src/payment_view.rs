@@ -19,16 +19,21 @@ impl Client {
 
     /// Like [`Self::get_payment_view`], with the order's result, which may be that of another signing (W6).
     pub async fn find_order_result(&self, receipt: &ReceiptView) -> Result<(ReceiptView, PaymentView), ClientError> {
-        let outcome = Box::pin(self.resolve_receipt(receipt)).await?;
-        let Some(result) = outcome.get_receipt() else { return Ok((receipt.clone(), PaymentView::new(receipt, None))) };
-        let related = if result.defers_to_hold() {
-            Box::pin(self.find_hold_release(receipt.from, self.read_action(receipt).await?)).await?
-        } else {
-            self.get_related_receipts(result).await?
-        };
-        let view = PaymentView::new(result, Some(&related));
-        let is_retry = !matches!(outcome, TransactionOutcome::Mismatch(_)) && result.kind == receipt.kind;
-        Ok((result.clone(), if result.id == receipt.id { view } else { view.with_duplicate(receipt, is_retry) }))
+        self.limit_call(async move {
+            let outcome = Box::pin(self.resolve_receipt(receipt)).await?;
+            let Some(result) = outcome.get_receipt() else {
+                return Ok((receipt.clone(), PaymentView::new(receipt, None)));
+            };
+            let related = if result.defers_to_hold() {
+                Box::pin(self.find_hold_release(receipt.from, self.read_action(receipt).await?)).await?
+            } else {
+                self.get_related_receipts(result).await?
+            };
+            let view = PaymentView::new(result, Some(&related));
+            let is_retry = !matches!(outcome, TransactionOutcome::Mismatch(_)) && result.kind == receipt.kind;
+            Ok((result.clone(), if result.id == receipt.id { view } else { view.with_duplicate(receipt, is_retry) }))
+        })
+        .await
     }
 
     /// The related receipts of the hold that `action` posts or voids. An empty list proves nothing: it also follows

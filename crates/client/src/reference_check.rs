@@ -80,14 +80,17 @@ impl Client {
         id: PaymentId,
         unused_through: Option<Height>,
     ) -> Result<PaymentLookup, ClientError> {
-        let height = self.get_latest_header().await?.height;
-        let payment = Payment { unused_through, ..Payment::new(id.from, id.reference, Action::Cancel) };
-        let receipt = self
-            .search_before_signing(&[payment], height, None, Purpose::Signing)
-            .await?
-            .require_complete()?
-            .remove(&id);
-        Ok(receipt.map_or(PaymentLookup::UnusedThrough(height), PaymentLookup::Found))
+        self.limit_call(async move {
+            let height = self.get_latest_header().await?.height;
+            let payment = Payment { unused_through, ..Payment::new(id.from, id.reference, Action::Cancel) };
+            let receipt = self
+                .search_before_signing(&[payment], height, None, Purpose::Signing)
+                .await?
+                .require_complete()?
+                .remove(&id);
+            Ok(receipt.map_or(PaymentLookup::UnusedThrough(height), PaymentLookup::Found))
+        })
+        .await
     }
 
     /// Returns the outcome of each payment that has a result. Gives each other one the `unused_through` with which it
@@ -97,10 +100,13 @@ impl Client {
         payments: &mut [Payment],
         options: CheckOptions<'_>,
     ) -> Result<Vec<Option<TransactionOutcome>>, ClientError> {
-        self.state.load_head().await?;
-        let receipts = self.check_references(payments, options, Purpose::Signing).await?.require_complete()?;
-        self.state.save_head().await?;
-        self.compare_every_result(payments, &receipts).await
+        self.limit_batch(payments.len(), async move {
+            self.state.load_head().await?;
+            let receipts = self.check_references(payments, options, Purpose::Signing).await?.require_complete()?;
+            self.state.save_head().await?;
+            self.compare_every_result(payments, &receipts).await
+        })
+        .await
     }
 
     /// Like [`Self::compare_results`], but fails instead of returning an unknown outcome.

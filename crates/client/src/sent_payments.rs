@@ -75,7 +75,7 @@ impl Client {
         };
         // The holder's future may no longer be polled, so a call that has waited long reads its own copy.
         let (mut shared, mut own) =
-            (tokio::time::timeout(self.node_set.options.timeout / 2, cell.lock()).await, SentPayments::default());
+            (tokio::time::timeout(self.get_step_timeout() / 2, cell.lock()).await, SentPayments::default());
         let sent = shared.as_deref_mut().unwrap_or(&mut own);
         match Box::pin(self.extend_sent_payments(sent, sender, after_height, last_height)).await {
             Ok(()) | Err(ClientError::NoAccount { .. }) => {}
@@ -97,8 +97,11 @@ impl Client {
         inspect: impl FnOnce(&SentPayments) -> T,
     ) -> Result<T, ClientError> {
         let timeout = self.node_set.options.timeout;
-        let result =
-            tokio::time::timeout(timeout, self.read_sent_payments(sender, after_height, last_height, inspect)).await;
+        let result = tokio::time::timeout(
+            self.get_step_timeout(),
+            self.read_sent_payments(sender, after_height, last_height, inspect),
+        )
+        .await;
         let last_error = format!("the statement of account {sender} after height {after_height} is incomplete");
         result.unwrap_or(Err(ClientError::Timeout { timeout, last_error }))
     }

@@ -173,7 +173,7 @@ impl ChainState {
             Ok(())
         };
         // A short timeout that suits the nodes must not fail a call whose sync is merely slow.
-        let timeout = self.timeout.max(MIN_STORE_TIMEOUT);
+        let timeout = crate::deadline::limit_timeout(self.timeout).max(MIN_STORE_TIMEOUT);
         let reason = || {
             format!("no access within {timeout:?}: another process holds `{LOCK_FILE_NAME}`, or the disk is stalled")
         };

@@ -16,7 +16,14 @@ impl Client {
         after_entry: u64,
         limit: usize,
     ) -> Result<StatementPage, ClientError> {
-        Ok(self.read_statement_page(id, after_entry, limit).await?.0)
+        let (page, _) = self.limit_call(self.read_statement_page(id, after_entry, limit)).await?;
+        let StatementPage { entry_count, height, .. } = page;
+        if after_entry > entry_count {
+            return Err(ClientError::Config(format!(
+                "after_entry is {after_entry}, but account {id} has only {entry_count} entries at height {height}"
+            )));
+        }
+        Ok(page)
     }
 
     /// Like [`Self::get_statement`], with the receipt of each entry.
@@ -26,7 +33,7 @@ impl Client {
         after_entry: u64,
         limit: usize,
     ) -> Result<(StatementPage, Vec<Receipt>), ClientError> {
-        let page_deadline = Instant::now() + self.node_set.options.timeout / 2;
+        let page_deadline = Instant::now() + self.get_step_timeout() / 2;
         let AccountView { height, entry_count, .. } = self.get_account(id).await?;
         let attempt = |node: RawClient| async move {
             let mut entries = node.with_min_height(height).get_statement(id, after_entry, limit).await?.entries;

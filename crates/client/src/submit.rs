@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::BoxFuture;
 use futures_util::{StreamExt, TryFutureExt, stream};
 use parking_lot::Mutex;
 use qledger_schema::{
@@ -13,6 +14,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
 
 use crate::comparison::decide_signing;
+use crate::deadline::exempt_from_deadline;
 use crate::failover::{MAX_RETRY_DELAY, RETRY_DELAY};
 use crate::fetch::ReceiptClaim;
 use crate::splitting::send_in_parts;
@@ -43,8 +45,9 @@ impl Client {
         self.submit_chunk(std::slice::from_ref(transaction), ExpiryPolicy::ReadStatement).await.remove(0)
     }
 
-    /// Like [`Self::submit_transaction`], for any count. The timeout applies to each chunk of 4,096. The order of
-    /// execution is not specified. The transactions of a bulk or group must be complete and in order.
+    /// Like [`Self::submit_transaction`], for any count. With over 16, the timeout applies to each step of each
+    /// chunk of 4,096. The order of execution is not specified. The transactions of a bulk or group must be complete
+    /// and in order.
     pub async fn submit_transactions(&self, transactions: &[Transaction]) -> Vec<TransactionOutcome> {
         self.submit_chunks(transactions, ExpiryPolicy::ReadStatement).await
     }
@@ -83,17 +86,17 @@ impl Client {
             }));
         }
         let trackers = Arc::<[_]>::from(trackers);
-        let submitted = async {
+        let submission = async {
             self.check_unprotected_bodies(&trackers).await?;
             self.submit_coalesced(&trackers).await
         };
-        let submitted = submitted.await;
-        let submitted = submitted.and(self.adopt_payment_results(&trackers).await);
+        let steps = async { submission.await.and(self.adopt_payment_results(&trackers).await) };
+        let submitted = self.limit_batch(trackers.len(), steps).await;
         // Exempt from the call's timeout: a command keeps no progress, so a long statement would never be finished.
         let decided = if policy == ExpiryPolicy::ReportUnknown {
             Ok(())
         } else {
-            Box::pin(self.decide_expiries(&trackers, policy)).await
+            exempt_from_deadline(self.decide_expiries(&trackers, policy)).await
         };
         if policy != ExpiryPolicy::ReportUnknown {
             self.check_stored_bytes(&trackers);
@@ -170,7 +173,7 @@ impl Client {
             trackers.iter().filter_map(|tracker| Some((tracker, select_payment(&tracker.transaction.body)?))).unzip();
         for (selected, payments) in selected.chunks(MAX_PAYMENT_LOOKUPS).zip(payments.chunks(MAX_PAYMENT_LOOKUPS)) {
             // The holders' futures may no longer be polled.
-            let _permit = tokio::time::timeout(self.node_set.options.timeout / 2, LOOKUP_PERMITS.acquire()).await;
+            let _permit = tokio::time::timeout(self.get_step_timeout() / 2, LOOKUP_PERMITS.acquire()).await;
             for (tracker, outcome) in selected.iter().zip(Box::pin(self.find_outcomes(payments)).await?) {
                 // Bodies of version 1 that repeat a reference are separate payments.
                 let is_result = |receipt: &ReceiptView| receipt.unique || tracker.transaction.body.is_unique();
@@ -253,6 +256,13 @@ impl Client {
             };
             let outcomes = send_in_parts(&transactions, Transaction::is_linked, submit_part).await?;
             let refusal = self.record_outcomes(&node, &open, &outcomes, &proofs.into_inner()).await?;
+            if refusal
+                .as_ref()
+                .is_some_and(|detail| matches!(detail.code, ErrorCode::WrongKey | ErrorCode::ReferenceUsed))
+                && !self.node_set.list_indexes(0).all(|index| self.node_set.is_available(index))
+            {
+                self.adopt_first_results(&open).await;
+            }
             if sharing == Sharing::Shared {
                 // One wait for the write here spares each call a turn at the writer's lock.
                 self.state.save_head().await?;
@@ -260,6 +270,24 @@ impl Client {
             }
             let refusal = refusal.filter(|_| !outcomes.contains(&Outcome::Pending));
             last_result = refusal.map_or(Ok(()), |detail| Err(node.build_api_error(detail)));
+        }
+    }
+
+    /// A refusal ends no submission while a node is down (K12), but a proved result of its payment does. The call's last
+    /// lookup reports any error.
+    async fn adopt_first_results(&self, trackers: &[&Tracker]) {
+        let singles =
+            trackers.iter().filter(|tracker| tracker.is_single && tracker.is_open()).take(MAX_PAYMENT_LOOKUPS);
+        let (undecided, payments): (Vec<&&Tracker>, Vec<_>) =
+            singles.filter_map(|tracker| Some((tracker, tracker.get_undecided_payment()?))).unzip();
+        if payments.is_empty() {
+            return;
+        }
+        let lookup: BoxFuture<_> = Box::pin(self.find_outcomes(&payments));
+        for (tracker, outcome) in undecided.into_iter().zip(lookup.await.unwrap_or_default()) {
+            if let Some(outcome) = outcome.filter(|outcome| outcome.get_receipt().is_some()) {
+                tracker.set_outcome(outcome);
+            }
         }
     }
 

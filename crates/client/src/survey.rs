@@ -35,10 +35,13 @@ impl Client {
         kind: RequestKind,
         attempt: impl Fn(RawClient) -> F,
     ) -> Result<T, ClientError> {
-        self.prepare_call().await?;
-        let min_height = self.get_verified_height();
-        let answer = self.node_set.run_hedged(kind, |node| attempt(node.with_min_height(min_height))).await?;
-        self.state.save_head().await.map(|()| answer)
+        self.limit_call(async move {
+            self.prepare_call().await?;
+            let min_height = self.get_verified_height();
+            let answer = self.node_set.run_hedged(kind, |node| attempt(node.with_min_height(min_height))).await?;
+            self.state.save_head().await.map(|()| answer)
+        })
+        .await
     }
 
     /// Like [`Self::run_call`], for a read of the current state: asks two nodes and returns the higher answer.
@@ -46,13 +49,17 @@ impl Client {
         &self,
         attempt: impl Fn(RawClient) -> F,
     ) -> Result<T, ClientError> {
-        self.prepare_call().await?;
-        let min_height = self.get_verified_height();
-        let attempt = |node: RawClient| attempt(node.with_min_height(min_height));
-        let answers = self.node_set.collect_answers(RequestKind::Read, Fanout::Two, attempt).await?;
-        self.node_set.record_heights(answers.iter().map(|(index, (height, _))| (*index, *height)));
-        let (_, (_, answer)) = answers.into_iter().max_by_key(|(_, (height, _))| *height).expect("one node answered");
-        self.state.save_head().await.map(|()| answer)
+        self.limit_call(async move {
+            self.prepare_call().await?;
+            let min_height = self.get_verified_height();
+            let attempt = |node: RawClient| attempt(node.with_min_height(min_height));
+            let answers = self.node_set.collect_answers(RequestKind::Read, Fanout::Two, attempt).await?;
+            self.node_set.record_heights(answers.iter().map(|(index, (height, _))| (*index, *height)));
+            let (_, (_, answer)) =
+                answers.into_iter().max_by_key(|(_, (height, _))| *height).expect("one node answered");
+            self.state.save_head().await.map(|()| answer)
+        })
+        .await
     }
 
     /// Adopts the stored head, and surveys the nodes if that is due. Returns whether it did survey them.
@@ -67,23 +74,29 @@ impl Client {
 
     /// A recent height, for a new body. Unlike [`Self::get_latest_header`], it never needs the read barrier.
     pub async fn get_signing_height(&self) -> Result<Height, ClientError> {
-        if self.prepare_submission().await? {
-            return self.state.save_head().await.map(|()| self.state.get_head().height);
-        }
-        Ok(self.get_latest_header().await?.height)
+        self.limit_call(async move {
+            if self.prepare_submission().await? {
+                return self.state.save_head().await.map(|()| self.state.get_head().height);
+            }
+            Ok(self.get_latest_header().await?.height)
+        })
+        .await
     }
 
     /// The membership after the highest block of the listed nodes. Unlike [`Self::get_membership`], it never needs the
     /// read barrier, so operators can use it while a third of the stake is down.
     pub async fn get_recent_membership(&self) -> Result<Arc<Membership>, ClientError> {
-        if !self.prepare_submission().await? {
-            let fetch_header = |node: RawClient| async move {
-                Ok((self.fetch_latest_header(&node.with_local_reads(true)).await?.height, ()))
-            };
-            self.read_highest(fetch_header).await?;
-        }
-        self.state.save_head().await?;
-        Ok(Arc::clone(self.state.chain.lock().get_latest_membership()))
+        self.limit_call(async move {
+            if !self.prepare_submission().await? {
+                let fetch_header = |node: RawClient| async move {
+                    Ok((self.fetch_latest_header(&node.with_local_reads(true)).await?.height, ()))
+                };
+                self.read_highest(fetch_header).await?;
+            }
+            self.state.save_head().await?;
+            Ok(Arc::clone(self.state.chain.lock().get_latest_membership()))
+        })
+        .await
     }
 
     pub(crate) fn has_current_survey(&self) -> bool {
@@ -124,7 +137,7 @@ impl Client {
         let get_cached = || self.last_survey.get().map(|_| false);
         let survey = self.first_survey_lease.get_or_compute(timeout / 4, get_cached, run_survey);
         // The margin lets a survey that started at once report its own error, or compare ancestors.
-        let result = tokio::time::timeout(timeout + stall_timeout * 2, survey).await;
+        let result = tokio::time::timeout(self.get_step_timeout() + stall_timeout * 2, survey).await;
         result.unwrap_or_else(|_| Err(ClientError::Timeout { timeout, last_error: "no header is verified yet".into() }))
     }
 

@@ -162,7 +162,7 @@ impl Client {
             return Ok(height);
         }
         // Concurrent calls wait for one search, whose result usually serves them all.
-        let _guard = self.height_search_lock.acquire_or_wait(self.node_set.options.timeout / 4).await;
+        let _guard = self.height_search_lock.acquire_or_wait(self.get_step_timeout() / 4).await;
         let (cached_height, is_sufficient) = self.find_cached_bound(window, time_ms);
         if is_sufficient {
             return Ok(cached_height);

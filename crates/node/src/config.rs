@@ -367,7 +367,13 @@ impl Config {
     pub(crate) fn check_sandbox(&self) -> Result<()> {
         qledger_execution::check_sandbox_support()?;
         let built_in = Program { path: std::env::current_exe()?, arguments: Vec::new() };
-        self.executors.values().chain([&built_in]).try_for_each(|program| self.check_private_paths(program))
+        // The start and `node check` report an unreadable list themselves.
+        let swapped = crate::programs::list_next_programs(self).unwrap_or_default();
+        self.executors
+            .values()
+            .chain(swapped.values())
+            .chain([&built_in])
+            .try_for_each(|program| self.check_private_paths(program))
     }
 
     /// Fails if the sandbox of `program` could read the key, the tokens, the store's credentials or `data_dir`.

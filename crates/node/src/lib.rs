@@ -39,6 +39,7 @@ mod status_metrics;
 mod sync_server;
 #[cfg(test)]
 mod tests;
+mod thread_limit;
 mod transport;
 mod verification;
 mod vote_verifier;

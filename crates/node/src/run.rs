@@ -29,6 +29,7 @@ use crate::programs::Programs;
 use crate::signer::RemoteSigner;
 use crate::state_sync::{close_ledger, supervise_ledger};
 use crate::sync_server::SyncServer;
+use crate::thread_limit::check_thread_limit;
 use crate::verification::VerificationPool;
 use crate::{Config, Interceptor};
 
@@ -45,6 +46,7 @@ pub fn run(config: Config) -> Result<()> {
 pub fn run_with(config: Config, interceptor: Arc<dyn Interceptor>) -> Result<()> {
     config.validate_settings()?;
     config.check_sandbox()?;
+    check_thread_limit(&config)?;
     restrict_umask();
     let _log_guard = install_subscriber(&config.log);
     config.warnings.iter().for_each(|warning| tracing::warn!("{warning}"));

@@ -297,6 +297,9 @@ impl ReplicaSession {
             Effect::StartReads { barrier } => self.node.waiting_reads.start_barrier(barrier),
             Effect::FinishReads { barrier, result: Ok(height) } => {
                 let node = self.node.clone();
+                if node.remote_signer.is_some() {
+                    node.waiting_reads.set_timeout_refusal(barrier, ReadRefusal::SignerLost);
+                }
                 self.signer.confirm_status(move |is_current| {
                     let result = if is_current { Ok(height) } else { Err(ReadRefusal::SignerLost) };
                     node.waiting_reads.finish_barrier(barrier, result);

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use qledger_replica::Event;
-use qledger_storage::{Ledger, LedgerOptions, Snapshot, StorageEvent};
+use qledger_storage::{Ledger, LedgerOptions, Snapshot, StorageError, StorageEvent};
 use qledger_sync::{SyncOptions, Transport};
 use qledger_types::ChainVerifier;
 use tokio::sync::mpsc;
@@ -74,7 +74,11 @@ pub async fn supervise_ledger(node: &Arc<Node>) -> Result<Infallible> {
                 FetchOutcome::Fetched(snapshot) => {
                     let snapshot = snapshot?;
                     confirm_stored_history(node, &snapshot, None, None).await?;
-                    install_snapshot(node, snapshot).await?
+                    let Some(installed) = install_snapshot(node, snapshot).await? else {
+                        opened = open_ledger(node).await?;
+                        continue;
+                    };
+                    installed
                 }
                 FetchOutcome::Recovered(ledger) => {
                     opened = Some(ledger);
@@ -87,7 +91,8 @@ pub async fn supervise_ledger(node: &Arc<Node>) -> Result<Infallible> {
             // Frees the old state before the new one opens.
             drop(ledger);
             confirm_stored_history(node, &snapshot, tip, Some(&starting_point)).await?;
-            ledger = install_snapshot(node, snapshot).await?;
+            let Some(installed) = install_snapshot(node, snapshot).await? else { break };
+            ledger = installed;
         }
         opened = open_ledger(node).await?;
     }
@@ -134,12 +139,18 @@ async fn fetch_or_recover<T>(node: &Arc<Node>, fetch: impl Future<Output = T>) -
     }
 }
 
-async fn install_snapshot(node: &Arc<Node>, snapshot: Snapshot) -> Result<Arc<Ledger>> {
+/// Returns `None` if the file was damaged after its download.
+async fn install_snapshot(node: &Arc<Node>, snapshot: Snapshot) -> Result<Option<Arc<Ledger>>> {
     let (options, height) = (build_ledger_options(node), snapshot.tip.height);
     let installed = spawn_blocking(|| Ledger::open_snapshot(options, snapshot)).await?;
+    if let Err(error @ (StorageError::Damaged { .. } | StorageError::StateDamaged(_))) = &installed {
+        node.directory.report_damage(error);
+        tokio::time::sleep(SYNC_RETRY_INTERVAL).await;
+        return Ok(None);
+    }
     let ledger = installed.with_context(|| format!("cannot install the synced state of height {height}"))?;
     tracing::info!(height, "installed the synced state");
-    Ok(ledger)
+    Ok(Some(ledger))
 }
 
 async fn open_ledger(node: &Arc<Node>) -> Result<Option<Arc<Ledger>>> {

@@ -7,9 +7,11 @@ use parking_lot::Mutex;
 use qledger_replica::{Event, READ_TIMEOUT_MS, ReadRefusal};
 use qledger_types::Height;
 use tokio::sync::watch;
+use tokio::time::timeout;
 
 use crate::inbox::{Inbox, Input};
 
+const BARRIER_TIMEOUT: Duration = Duration::from_millis(READ_TIMEOUT_MS);
 /// Reached only if the replica thread is blocked, because a barrier times out earlier.
 const REPLICA_TIMEOUT: Duration = Duration::from_millis(READ_TIMEOUT_MS + 1000);
 
@@ -30,7 +32,11 @@ impl WaitingReads {
         };
         let mut receiver = self.unassigned.lock().get_or_insert_with(request_barrier).subscribe();
         async move {
-            if tokio::time::timeout(REPLICA_TIMEOUT, receiver.changed()).await.is_err() {
+            if timeout(BARRIER_TIMEOUT, receiver.changed()).await.is_err()
+                && receiver.borrow().is_none()
+                && timeout(REPLICA_TIMEOUT - BARRIER_TIMEOUT, receiver.changed()).await.is_err()
+                && receiver.borrow().is_none()
+            {
                 return Err(format!("the replica thread did not confirm the height within {REPLICA_TIMEOUT:?}"));
             }
             let result = receiver.borrow().ok_or("the node is loading or fetching its state")?;
@@ -41,6 +47,16 @@ impl WaitingReads {
     pub fn start_barrier(&self, barrier: u64) {
         let sender = self.unassigned.lock().take();
         self.by_barrier.lock().extend(sender.map(|sender| (barrier, sender)));
+    }
+
+    /// Sets the result that the reads of `barrier` get if they time out. It does not wake them.
+    pub fn set_timeout_refusal(&self, barrier: u64, refusal: ReadRefusal) {
+        if let Some(sender) = self.by_barrier.lock().get(&barrier) {
+            sender.send_if_modified(|result| {
+                *result = Some(Err(refusal));
+                false
+            });
+        }
     }
 
     pub fn finish_barrier(&self, barrier: u64, result: Result<Height, ReadRefusal>) {

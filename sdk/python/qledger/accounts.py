@@ -5,10 +5,10 @@ from dataclasses import dataclass, replace
 from functools import partial
 
 from .arguments import check_integer
-from .errors import ApiError, VerificationError
+from .errors import ApiError, TransportError, VerificationError
 from .hedging import DOWNLOAD
 from .reader import AccountAbsence, Reader
-from .records import Account, StatementEntry
+from .records import Account, Receipt, StatementEntry
 from .schema import StatementPage
 from .session import Session
 from .transport import Node
@@ -59,7 +59,15 @@ class AccountReader:
         if not positions:
             raise VerificationError(f"the statement ends at entry {after_entry}, expected {account.entry_count}")
         heights = sorted({position.height for position in positions})[:MAX_STATEMENT_PAGE_BLOCKS]
-        receipts = self.reader.fetch_receipts(node, [item for item in positions if item.height <= heights[-1]])
+        receipts: list[Receipt] = []
+        for height in heights:
+            try:
+                receipts += self.reader.fetch_receipts(node, [item for item in positions if item.height == height])
+            except (ApiError, TransportError):
+                # A page that started again after each refusal would never pass a proxy's rate limit.
+                if not receipts:
+                    raise
+                break
         entries = [StatementEntry.from_receipt(account.id, receipt) for receipt in receipts]
         accounts = frozenset([account.id])
         for number, entry in enumerate(entries, after_entry + 1):

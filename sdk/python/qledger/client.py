@@ -4,9 +4,9 @@ import os
 import threading
 from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
 from dataclasses import replace
-from functools import partial
+from functools import partial, wraps
 from pathlib import Path
-from typing import Self, TypeVar
+from typing import Concatenate, ParamSpec, Self, TypeVar
 
 from .actions import Action, Cancel, Post, Void, encode_action
 from .arguments import Reference, Timestamp, check_bytes, check_integer
@@ -14,6 +14,7 @@ from .chain import VerifiedHeader
 from .coalescing import OWN_THREAD, Steps
 from .components import Components, Settings
 from .cutoff import CutoffReader
+from .deadlines import MAX_LIMITED_PAYMENTS, run_with_timeout
 from .errors import QledgerError
 from .groups import Group, build_group_bodies
 from .keys import SecretKey
@@ -38,13 +39,23 @@ MAX_HEIGHT = (1 << 63) - 1
 # Longer waits overflow the interpreter's timers.
 MAX_TIMEOUT_S = int(threading.TIMEOUT_MAX)
 
+P = ParamSpec("P")
 T = TypeVar("T")
+
+
+def limit_call(method: Callable[Concatenate["Client", P], T]) -> Callable[Concatenate["Client", P], T]:
+    @wraps(method)
+    def run_method(client: "Client", /, *arguments: P.args, **options: P.kwargs) -> T:
+        return run_with_timeout(client._settings.timeout_s, method, client, *arguments, **options)
+
+    return run_method
 
 
 class Client:
     """A thread-safe client that verifies responses against `genesis` and fails over between `urls`.
 
-    `timeout_s` applies to each call, chunk, statement page or streamed block, and `request_timeout_s` to each request.
+    `timeout_s` applies to each call, statement page or streamed block, and to each step of a batch of over 16
+    payments. A call's last steps may take 2 s more. `request_timeout_s` applies to each request.
     The newest verified header is kept in `state_directory`, by default `$XDG_STATE_HOME/qledger`, so no later process
     reads an older state. `min_height` carries a height over from another machine. `trusted_header` is a block that the
     nodes' history must contain, as `qledger header` prints it.
@@ -111,6 +122,7 @@ class Client:
         """The highest height verified so far. No later call reads state from below it."""
         return self._components.session.get_verified_height()
 
+    @limit_call
     def get_latest_header(self) -> VerifiedHeader:
         session = self._components.session
         if not session.prepare_call():
@@ -129,6 +141,7 @@ class Client:
             raise ValueError(f"lifetime is {lifetime}, expected 1 to {MAX_LIFETIME}")
         return self.get_latest_header().height + lifetime
 
+    @limit_call
     def send_payment(self, key: SecretKey, payment: Payment) -> Outcome:
         """Safe to repeat: a retry returns the first receipt. After OutcomeUnknown, call it again or cancel."""
         order = payment.encode_order()
@@ -138,7 +151,11 @@ class Client:
     def send_payments(self, keys: Keys, payments: Iterable[Payment]) -> list[Outcome]:
         """Sign in bulks, with one key or a key by sender. The order of execution is not specified."""
         orders = [payment.encode_order() for payment in payments]
-        return self._decide_orders(keys, orders, is_cancel=False)
+        return self._limit_batch(len(orders), partial(self._decide_orders, keys, orders, is_cancel=False))
+
+    def _limit_batch(self, payment_count: int, run_batch: Callable[[], T]) -> T:
+        is_limited = payment_count <= MAX_LIMITED_PAYMENTS
+        return run_with_timeout(self._settings.timeout_s, run_batch) if is_limited else run_batch()
 
     def cancel_payment(
         self,
@@ -156,6 +173,7 @@ class Client:
         cancel = Payment(sender, reference, Cancel(), created_at=created_at, unused_through=unused_through)
         return self.send_payment(key, cancel)
 
+    @limit_call
     def cancel_transaction(self, key: SecretKey, transaction: Transaction) -> Outcome:
         """Like `cancel_payment`, for the payment of a signed transaction."""
         self._check_chain_ids([transaction])
@@ -193,6 +211,7 @@ class Client:
         )
         return [outcome for outcomes in outcome_lists for outcome in outcomes]
 
+    @limit_call
     def find_payment(
         self,
         sender: int,
@@ -215,26 +234,31 @@ class Client:
         report.require_complete()
         return report.results.get(order.id)
 
+    @limit_call
     def get_payment_view(self, receipt: Receipt) -> PaymentView:
         """Return what has become of the order of `receipt`: its state, and the amounts paid, held and returned."""
         self.get_latest_header()
         return self._components.views.get_view(receipt)
 
+    @limit_call
     def get_transaction_view(self, transaction_id: bytes) -> PaymentView:
         """Like `get_payment_view`, by id. Raise ApiError or UnavailableError if no node has a receipt."""
         transaction_id = check_bytes("transaction_id", transaction_id, 32)
         return self.get_payment_view(self._components.submitter.wait_for_receipt(transaction_id))
 
+    @limit_call
     def send_group(self, keys: Keys, group: Group) -> list[Outcome]:
         """Like `send_payment`, with one outcome for each leg."""
         return self._components.session.run_steps(self._components.payer.send_group(keys, group))
 
+    @limit_call
     def prepare_group(self, group: Group) -> list[Transaction]:
         """Return the unsigned legs. Pass them through each sender's `sign_group` to `submit_transactions`."""
         orders = self._require_unused(group.list_orders(), 0)
         public_keys = {sender: self.get_account(sender).public_key for sender in {order.id[0] for order in orders}}
         return [Transaction(self.chain_id, body + bytes(64)) for body in build_group_bodies(orders, public_keys)]
 
+    @limit_call
     def sign_group(self, key: SecretKey, group: Group, prepared: Sequence[Transaction]) -> list[Transaction]:
         """Add the signatures of `key`, if `prepared` is exactly `group` and no sender's reference can settle twice."""
         prepared_height = max(order.unused_through or 0 for order in group.check_legs(self.chain_id, prepared))
@@ -251,6 +275,7 @@ class Client:
         report.require_complete()
         return unused
 
+    @limit_call
     def sign_transaction(
         self,
         key: SecretKey,
@@ -304,6 +329,7 @@ class Client:
             yield OWN_THREAD
         return [sign_bulk(self.chain_id, key, [orders[item.id].encode_body(key.public_key)])[0] for item in requested]
 
+    @limit_call
     def submit_transaction(self, transaction: Transaction) -> Outcome:
         """Send the same bytes, to further nodes if the result is late. Anything unproved gives OutcomeUnknown."""
         self._check_chain_ids([transaction])
@@ -312,8 +338,10 @@ class Client:
     def submit_transactions(self, transactions: Sequence[Transaction]) -> list[Outcome]:
         """Return one outcome per transaction, in order. The order of execution is not specified."""
         self._check_chain_ids(transactions)
-        return self._run_chunks(self._components.payer.submit_chunk, pack_lists(split_units(transactions), CHUNK_SIZE))
+        submit_chunk, chunks = self._components.payer.submit_chunk, pack_lists(split_units(transactions), CHUNK_SIZE)
+        return self._limit_batch(len(transactions), partial(self._run_chunks, submit_chunk, chunks))
 
+    @limit_call
     def wait_for_outcome(self, transaction_id: bytes) -> Outcome:
         """Wait for a transaction's receipt without sending it, and return the outcome of its payment.
 
@@ -329,9 +357,17 @@ class Client:
             return build_unknown(error)
 
     def iterate_statement(self, account: int, after_entry: int = 0) -> Iterator[StatementEntry]:
-        """Yield every entry after `after_entry`, proved and without a gap, up to the account's proved entry count."""
+        """Yield every entry after `after_entry`, proved and without a gap, up to the account's proved entry count.
+
+        Raise ValueError if `after_entry` is above that count.
+        """
         check_integer("after_entry", after_entry, 64)
-        yield from self._components.accounts.iterate_entries(self.get_account(account), after_entry)
+        if after_entry > (current := self.get_account(account)).entry_count:
+            raise ValueError(
+                f"after_entry is {after_entry}, but account {account} has only {current.entry_count} entries at height "
+                f"{current.height}"
+            )
+        yield from self._components.accounts.iterate_entries(current, after_entry)
 
     def stream_receipts(
         self, accounts: Iterable[int] = (), cursor: Cursor | None = None, *, verify_completeness: bool = True

@@ -8,6 +8,7 @@ A signal handler can raise between any two calls of a calling thread. So whateve
 or is restored by a waiting caller.
 """
 
+import inspect
 import math
 import queue
 import threading
@@ -15,8 +16,11 @@ import time
 from collections import deque
 from collections.abc import Callable, Generator
 from contextlib import suppress
+from functools import partial
 from typing import Any, Generic, TypeVar, cast
 
+from .deadlines import CALL_DEADLINE, compute_step_end, run_with_deadline
+from .errors import UnavailableError
 from .workers import WorkerPool
 
 MAX_BATCH_SIZE = 4096
@@ -27,6 +31,8 @@ BASE_BATCH_COUNT = 4
 START_INTERVAL_S = 0.005
 # How soon a waiting call redoes a step of scheduling that an interrupted call has left incomplete.
 RECOVERY_INTERVAL_S = 1.0
+# Lets a batch that times out together with its call report the nodes' errors.
+BATCH_ERROR_MARGIN_S = 0.25
 
 T = TypeVar("T")
 
@@ -68,7 +74,7 @@ class WakeupQueue:
 class Task(Generic[T]):
     """One call, from its first step until its caller has the result."""
 
-    __slots__ = ("_steps", "_workers", "_wakeups", "_signal", "_ended", "_result", "_coalescer")
+    __slots__ = ("_steps", "_workers", "_wakeups", "_signal", "_ended", "_result", "_coalescer", "_expiry", "deadline")
 
     def __init__(self, steps: Steps[T], workers: WorkerPool, wakeups: WakeupQueue) -> None:
         self._steps, self._workers, self._wakeups = steps, workers, wakeups
@@ -77,6 +83,9 @@ class Task(Generic[T]):
         self._ended = threading.Lock()
         self._result: T | Exception
         self._coalescer: Coalescer[Any] | None = None
+        self.deadline = CALL_DEADLINE.get()
+        # When the call leaves its current batch, which may also serve calls with later deadlines.
+        self._expiry: tuple[float, Waiter[Any]] | None = None
 
     def has_ended(self) -> bool:
         return self._ended.locked()
@@ -85,7 +94,9 @@ class Task(Generic[T]):
         if self.has_ended():
             return
         try:
-            return self._start_request(self._steps.throw(error) if error else next(self._steps))
+            advance = partial(self._steps.throw, error) if error else self._steps.__next__
+            self._expiry = None
+            return self._start_request(run_with_deadline(self.deadline, advance))
         except StopIteration as stop:
             self._result = stop.value
         except Exception as failure:
@@ -97,7 +108,11 @@ class Task(Generic[T]):
         if request is None:
             return self._workers.start_task(self.run_step)
         self._coalescer, item, size = request
-        request[0].add_waiter(Waiter(item, size, self))
+        waiter = Waiter(item, size, self)
+        # Steps that have not started could not catch the error.
+        if inspect.getgeneratorstate(self._steps) == inspect.GEN_SUSPENDED:
+            self._expiry = compute_step_end(self.deadline) + BATCH_ERROR_MARGIN_S, waiter
+        request[0].add_waiter(waiter)
 
     def _wait_for_signal(self) -> None:
         while True:
@@ -109,6 +124,9 @@ class Task(Generic[T]):
                     return self._wakeups.release_permit()
                 if self._coalescer:
                     self._coalescer.schedule_batch()
+                if (expiry := self._expiry) and time.monotonic() >= expiry[0]:
+                    error = UnavailableError("no verified result before the timeout")
+                    self._workers.start_task(partial(expiry[1].resume_call, error))
 
     def wait_for_result(self, first_request: Request) -> T:
         try:
@@ -129,6 +147,9 @@ class Waiter(Generic[T]):
 
     def __init__(self, item: T, size: int, task: Task[Any]) -> None:
         self.item, self.size, self._task, self._resumed = item, size, task, threading.Lock()
+
+    def get_deadline(self) -> float:
+        return self._task.deadline
 
     def is_abandoned(self) -> bool:
         """Whether the caller was interrupted."""
@@ -185,7 +206,7 @@ class Coalescer(Generic[T]):
         try:
             self.schedule_batch()
             if batch:
-                self._process_batch(batch)
+                run_with_deadline(max(map(Waiter.get_deadline, batch)), self._process_batch, batch)
         except Exception as error:
             failure = error
         self._running_thread_ids.remove(threading.get_ident())

@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 from functools import partial
 
 from .chain import MAX_REQUIRED_LINK_LENGTH, VerifiedChain, VerifiedHeader, check_same_block
-from .errors import NODE_ERRORS, VerificationError, WrongChainError
+from .errors import NODE_ERRORS, ApiError, VerificationError, WrongChainError
 from .hedging import MAX_FANOUT, READ, Call
 from .locks import KeyedLocks
 from .nodes import STALL_TIMEOUT_S, NodeSet
@@ -35,7 +35,12 @@ class HeaderReader:
     _fetch_locks: KeyedLocks = field(default_factory=KeyedLocks)
 
     def fetch_latest_header(self, node: Node) -> VerifiedHeader:
-        block, header = node.fetch_json("blocks/latest", {}, BlockView), self.chain.genesis_header
+        try:
+            block, header = node.fetch_json("blocks/latest", {}, BlockView), self.chain.genesis_header
+        except ApiError as error:
+            if error.code == "height_not_reached":
+                self._check_chain_id(node)
+            raise
         if block.header and block.certificate:
             header = self.verify_header(node, CertifiedHeader(block.header, block.certificate))
         node.check_min_height(header.height)
@@ -85,13 +90,16 @@ class HeaderReader:
                 self.chain.append_transition(transition)
             epoch += len(transitions)
 
-    def _explain_rejection(self, node: Node) -> None:
-        """A certificate also fails if the node serves another chain, or a history with other transitions."""
+    def _check_chain_id(self, node: Node) -> None:
         actual = expected = self.chain.chain_id.hex()
         with suppress(*NODE_ERRORS):
             actual = node.replace_min_height(0).fetch_json("status", {}, NodeStatus).chain_id.lower()
         if actual != expected:
             raise WrongChainError(f"{node.url} serves chain {actual}, expected {expected}")
+
+    def _explain_rejection(self, node: Node) -> None:
+        """A certificate also fails if the node serves another chain, or a history with other transitions."""
+        self._check_chain_id(node)
         with suppress(*NODE_ERRORS):
             self._fetch_transitions(node, 0, self.chain.get_latest_epoch())
 

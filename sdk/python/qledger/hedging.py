@@ -9,6 +9,7 @@ from dataclasses import dataclass
 from functools import partial
 from typing import Generic, Self, TypeVar
 
+from .deadlines import compute_step_deadline
 from .errors import ApiError, ConflictError, QledgerError, StateError, UnavailableError, WrongChainError, convert_error
 from .latency import LatencyEstimator
 from .nodes import PROBE_INTERVAL_S, STALL_TIMEOUT_S, NodeSet, Rank
@@ -74,9 +75,9 @@ class Call(Generic[T]):
         self, nodes: NodeSet, kind: RequestKind, fanout: int, timeout_s: float, attempt: Callable[[Node], T]
     ) -> None:
         self._nodes, self._kind, self._attempt = nodes, kind, attempt
-        self._deadline = time.monotonic() + timeout_s
+        self._deadline = compute_step_deadline(timeout_s)
         # From then on a download is hedged at any rate, because a faulty node can send useless bytes.
-        self._max_download_time = time.monotonic() + timeout_s / 2
+        self._max_download_time = (time.monotonic() + self._deadline) / 2
         # The bytes that each node had sent when its copy started.
         self._start_byte_counts: dict[str, int] = {}
         self._untried_urls = list(nodes.urls)

@@ -13,6 +13,7 @@ from functools import partial
 import msgspec
 
 from .coalescing import Coalescer, Steps, Waiter
+from .deadlines import compute_step_deadline
 from .errors import NODE_ERRORS, ApiError, QledgerError, UnavailableError, VerificationError, convert_error
 from .hedging import DOWNLOAD, READ, compute_retry_delay, is_permanent_error, require_recoverable
 from .reader import Reader
@@ -164,9 +165,9 @@ class Lookup:
         # Of two orders with one id, the one with the lower `unused_through` remains.
         self._undecided = {order.id: order for order in sorted(orders, key=lambda item: -(item.unused_through or 0))}
         self._orders = list(self._undecided.values())
-        self._deadline = time.monotonic() + self._session.timeout_s
+        self._deadline = compute_step_deadline(self._session.timeout_s)
         delay_s = (READ if len(orders) <= MAX_READ_LOOKUPS else DOWNLOAD).hedge_delay_s
-        self._fallback_time = time.monotonic() + min(delay_s, self._session.timeout_s / 2)
+        self._fallback_time = min(time.monotonic() + delay_s, (time.monotonic() + self._deadline) / 2)
         # For each node that has answered, the highest block that it did not search.
         self._pruned_heights: dict[str, int] = {}
         self._open_urls = set(self._nodes.urls)

@@ -11,6 +11,7 @@ from functools import partial
 from typing import TypeVar
 
 from .coalescing import Scheduler
+from .deadlines import CALL_DEADLINE, compute_step_deadline, run_with_deadline
 from .errors import ApiError, UnavailableError, WrongChainError
 from .headers import HeaderReader, fetch_certified
 from .hedging import MAX_FANOUT, READ, Call, RequestKind, require_recoverable
@@ -58,24 +59,29 @@ class Session:
         is_local: bool = False,
     ) -> T:
         """Return the first verified answer, once the header that proves it is durable."""
-        self.prepare_call(is_local=is_local)
-        (answer,) = self._collect_answers(kind, 1, attempt, max_timeout_s).values()
+        deadline = self._start_call(is_local=is_local)
+        (answer,) = run_with_deadline(deadline, self._collect_answers, kind, 1, attempt, max_timeout_s).values()
         self.state.save_head()
         return answer
 
     def read_highest(self, attempt: Callable[[Node], T], get_height: Callable[[T], int]) -> T:
         """Like `run_call`, for a read of the current state: ask two nodes and return the higher answer."""
-        self.prepare_call()
-        answers = self._collect_answers(READ, 2 if self.nodes.count_available() > 1 else 1, attempt)
+        deadline, fanout = self._start_call(), 2 if self.nodes.count_available() > 1 else 1
+        answers = run_with_deadline(deadline, self._collect_answers, READ, fanout, attempt)
         self.nodes.record_heights({url: get_height(answer) for url, answer in answers.items()})
         self.state.save_head()
         return max(answers.values(), key=get_height)
 
     def ask_every_node(self, attempt: Callable[[Node], T]) -> dict[str, T]:
-        self.prepare_call()
-        answers = self._collect_answers(READ, MAX_FANOUT, attempt)
+        answers = run_with_deadline(self._start_call(), self._collect_answers, READ, MAX_FANOUT, attempt)
         self.state.save_head()
         return answers
+
+    def _start_call(self, *, is_local: bool = False) -> float:
+        """Run `prepare_call`, and return the deadline of the call that it belongs to."""
+        deadline = min(CALL_DEADLINE.get(), time.monotonic() + self.timeout_s)
+        self.prepare_call(is_local=is_local)
+        return deadline
 
     def _collect_answers(
         self, kind: RequestKind, fanout: int, attempt: Callable[[Node], T], max_timeout_s: float = math.inf
@@ -99,10 +105,11 @@ class Session:
         self.state.load_head()
         if self.has_recent_survey():
             return False
-        deadline = time.monotonic() + self.timeout_s
+        deadline = compute_step_deadline(self.timeout_s)
         try:
             # Every call waits for the first survey. A later survey delays only the call that runs it.
-            is_locked = self._survey_lock.acquire(timeout=self.timeout_s if self._survey_time is None else 0)
+            wait_s = max(0, deadline - time.monotonic()) if self._survey_time is None else 0
+            is_locked = self._survey_lock.acquire(timeout=wait_s)
             if not is_locked and self._survey_time is None:
                 raise UnavailableError(f"no node gave a verified header within {self.timeout_s} s")
             if not is_locked or self.has_recent_survey():

@@ -11,6 +11,7 @@ from pathlib import Path
 import msgspec
 
 from .chain import VerifiedChain
+from .deadlines import compute_step_deadline
 from .errors import ConflictError, StateError, VerificationError
 from .files import create_directory, replace_file, replace_files_if, sync_directory, try_shared_lock
 from .schema import U63, CertifiedHeader, Hex32, Transition, Value, decode_json
@@ -118,7 +119,7 @@ class ChainState:
         height = self._chain.head.height if height is None else height
         if height <= self._stored.height and self._conflict is None:
             return
-        deadline, lock_path = time.monotonic() + self._timeout_s, self.directory / "lock"
+        deadline, lock_path = compute_step_deadline(self._timeout_s), self.directory / "lock"
         while True:
             with self._convert_errors(), self._lock:
                 if height <= self._stored.height:

@@ -3,14 +3,16 @@
 import struct
 import time
 from collections.abc import Iterator, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
 from typing import TypeVar
 
 from .coalescing import Coalescer, Steps, Waiter
-from .errors import ApiError, QledgerError, VerificationError, sanitize_text
+from .errors import NODE_ERRORS, ApiError, QledgerError, UnavailableError, VerificationError, sanitize_text
 from .hedging import MAX_RETRY_DELAY_S, RETRY_DELAY_S, RequestKind
 from .keys import SecretKey
+from .lookup import PaymentStatus
 from .reader import Reader
 from .records import Receipt
 from .schema import ReceiptPosition, TransactionStatus
@@ -124,8 +126,13 @@ class Submitter:
 
     def submit_units(self, units: Sequence[Unit]) -> Steps[None]:
         """Return once every tracker is closed, or has a `failure`. The head that proves a receipt is then durable."""
-        if units:
-            yield self._coalescer, Submission(units), sum(len(unit.trackers) for unit in units)
+        try:
+            if units:
+                yield self._coalescer, Submission(units), sum(len(unit.trackers) for unit in units)
+        except UnavailableError as error:
+            for unit in units:
+                for tracker in unit.trackers:
+                    tracker.failure = str(tracker.refusal or error)
 
     def submit_batch(self, batch: list[Waiter[S]]) -> None:
         """Block until every call's submission has ended. A call may be resumed earlier, once its own has."""
@@ -220,6 +227,8 @@ class Submitter:
                 if state == REFUSED
                 else self._record_expiry(node, tracker, state)
             ):
+                if error.code == "wrong_key" and self._find_first_result(node, tracker):
+                    continue
                 tracker.refusal = error
                 response.errors.append(error)
                 if not (tracker.is_single or tracker.is_separated) and error.code not in UNIT_REFUSAL_CODES:
@@ -230,6 +239,15 @@ class Submitter:
         for (_, tracker), receipt in zip(claims, receipts, strict=True):
             tracker.receipt, tracker.is_closed = receipt, True
         return response
+
+    def _find_first_result(self, node: Node, tracker: Tracker) -> bool:
+        """A refusal ends no submission while a node is down (K12), but a proved result of its payment does."""
+        nodes, (sender, reference) = self.session.nodes, tracker.transaction.payment_id
+        if tracker.is_single and tracker.transaction.is_unique() and nodes.count_available() < len(nodes.urls):
+            with suppress(*NODE_ERRORS):
+                if first := node.fetch_json(f"accounts/{sender}/payments/{reference.hex()}", {}, PaymentStatus).receipt:
+                    self._record_first_result(node, tracker, first.height, first.index)
+        return tracker.is_closed
 
     def _record_first_result(self, node: Node, tracker: Tracker, height: int, index: int) -> None:
         receipt = self.reader.fetch_block_receipts(node, height).get_receipt(index)

@@ -7,6 +7,7 @@ from collections import deque
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future
 from contextlib import suppress
+from contextvars import Context
 from functools import partial
 from typing import TypeVar
 
@@ -79,5 +80,6 @@ class WorkerPool:
                 with suppress(ValueError, IndexError):
                     return self._idle_queues.remove(tasks)
             else:
-                task()
+                # Some interpreters give a new thread its creator's context, and so that call's deadline.
+                Context().run(task)
                 self._idle_queues.append(tasks)

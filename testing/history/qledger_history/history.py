@@ -64,10 +64,10 @@ class Command:
     stdout: bytes
 
     def parse_output(self) -> Json:
-        """The printed account or receipt. `transfer` nests the receipt that cancelled its reference."""
+        """The printed account or receipt. `transfer` nests a cancel, or another order with its reference."""
         document = json.loads(self.stdout or "{}")
         cancel = document.get("cancel") if self.arguments.startswith("transfer") else None
-        parsed: Json = cancel if cancel and cancel.get("kind") == "cancel" else document
+        parsed: Json = cancel if cancel and cancel.get("kind") == "cancel" else document.get("mismatch", document)
         return parsed
 
 

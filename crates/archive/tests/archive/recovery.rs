@@ -338,3 +338,16 @@ fn test_bug_838_released_volumes_without_batches_are_completed() {
     });
     replace_disk(&source.config, fs::read(fixture.node.build_path("archive-catalog")).ok()).check_history().unwrap();
 }
+
+#[test]
+fn test_bug_883_recovery_continues_during_the_delay_after_a_failed_step() {
+    let source = Fixture::create_pruned();
+    let byte_count: u64 = source.list_objects("blocks").iter().map(|path| path.metadata().unwrap().len()).sum();
+    // The transfer of each segment then ends a step.
+    let fixture = replace_disk(&ArchiveConfig { bytes_per_second: byte_count / 2, ..source.config.clone() }, None);
+    fixture.ledger.set_unavailable_heights([KEPT_HEIGHT - 1].into());
+    let _handle = build_uploader(&fixture.archive, &fixture.ledger, true).start_thread().unwrap();
+    wait_until("the volumes are recovered", || matches!(fixture.view.get_block(1), Ok(Some(_))));
+    // Each error starts one delay.
+    assert!(matches!(fixture.archive.get_statistics().error_count, 1 | 2), "{:?}", fixture.archive.get_statistics());
+}

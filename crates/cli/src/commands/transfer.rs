@@ -47,11 +47,14 @@ async fn resend_transaction(path: &Path, options: &SendOptions) -> Result<ExitCo
     let report = Report::prepare_output(&options.result)?;
     let client = mark_unknown(options.result.build_client())?;
     let transaction = mark_unknown(load_transaction(&client, path))?;
-    let outcome = match cancel_if_expired(&client, &transaction, options.payment.key.as_slice()).await {
-        Ok(Some(outcome)) => outcome,
-        Ok(None) => wait_for_outcome(client.submit_transaction(&transaction)).await,
-        Err(error) => TransactionOutcome::from_error(error),
+    let steps = async {
+        match cancel_if_expired(&client, &transaction, options.payment.key.as_slice()).await {
+            Ok(Some(outcome)) => outcome,
+            Ok(None) => wait_for_outcome(client.submit_transaction(&transaction)).await,
+            Err(error) => TransactionOutcome::from_error(error),
+        }
     };
+    let outcome = client.limit_call(steps).await;
     report.write_outcome(&client, &outcome, &describe_next_step(&transaction.body, path)).await
 }
 

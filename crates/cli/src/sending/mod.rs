@@ -64,6 +64,15 @@ pub async fn decide_action(
     action: Action,
     options: &SendOptions,
 ) -> Result<(TransactionOutcome, String)> {
+    client.limit_call(sign_and_submit(client, from, action, options)).await
+}
+
+async fn sign_and_submit(
+    client: &Client,
+    from: AccountId,
+    action: Action,
+    options: &SendOptions,
+) -> Result<(TransactionOutcome, String)> {
     let transaction = match mark_unsent(sign_action(client, from, action, &options.payment).await, &options.payment)? {
         ControlFlow::Break(outcome) => return Ok((outcome, String::new())),
         ControlFlow::Continue(transaction) => transaction,

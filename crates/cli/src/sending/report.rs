@@ -32,11 +32,15 @@ impl Report {
 
     /// `advice` is the next step after an unknown outcome.
     pub async fn write_outcome(&self, client: &Client, outcome: &TransactionOutcome, advice: &str) -> Result<ExitCode> {
-        if let TransactionOutcome::Cancelled(cancel) = outcome
-            && self.is_json
-        {
-            // The receipt is nested, because a script would take its `status`, `settled`, for the payment's.
-            print_json(&serde_json::json!({ "cancel": cancel, "view": PaymentView::new(cancel, None) }))?;
+        // Another order's receipt is nested, because a script would take its `status` for the payment's.
+        match outcome {
+            _ if !self.is_json => {}
+            TransactionOutcome::Cancelled(cancel) => {
+                print_json(&serde_json::json!({ "cancel": cancel, "view": PaymentView::new(cancel, None) }))?
+            }
+            TransactionOutcome::Mismatch(first) => print_json(&serde_json::json!({ "mismatch": first }))?,
+            TransactionOutcome::Expired => print_json(&serde_json::json!({ "expired": true }))?,
+            _ => {}
         }
         self.write_receipt(client, require_receipt(outcome, advice)?).await?;
         Ok(convert_to_exit_code(outcome.is_settled()))

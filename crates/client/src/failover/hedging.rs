@@ -11,6 +11,7 @@ use qledger_schema::ErrorCode;
 use tokio::time::{Instant, sleep_until};
 
 use super::{MAX_RETRY_DELAY, NodeHealth, NodeSet, RETRY_DELAY, RequestKind};
+use crate::deadline::limit_timeout;
 use crate::{ClientError, RawClient};
 
 pub(super) const MAX_FANOUT: usize = 16;
@@ -139,7 +140,7 @@ impl<'a> Call<'a> {
         mut self,
         attempt: impl Fn(usize) -> F,
     ) -> Result<Vec<(usize, T)>, ClientError> {
-        let (node_set, deadline) = (self.node_set, self.start + self.node_set.options.timeout);
+        let (node_set, deadline) = (self.node_set, self.start + limit_timeout(self.node_set.options.timeout));
         let (mut requests, mut probes, mut answers) = (FuturesUnordered::new(), FuturesUnordered::new(), Vec::new());
         loop {
             let mut wake_time = deadline.min(self.check_time);

@@ -241,7 +241,10 @@ async fn advance_ledger(
         let closed = ledger.clone();
         tokio::task::spawn_blocking(move || closed.iter().for_each(|ledger| ledger.flush_and_stop())).await?;
         confirm_stored_history(node, &snapshot, ledger.and_then(|ledger| get_tip_header(&ledger)), None).await?;
-        return install_snapshot(node, snapshot).await.map(Some);
+        return match install_snapshot(node, snapshot).await? {
+            None => open_ledger(node).await,
+            installed => Ok(installed),
+        };
     }
     let Some(ledger) = ledger else { return Ok(None) };
     let height = ledger.get_height();

@@ -17,6 +17,9 @@ const BASE_RESTART_DELAY_MS: u64 = 250;
 const MAX_RESTART_DELAY_MS: u64 = 8000;
 /// Each retry of a contradicted cross-check imports the state, so it is rare unless finality waits for one.
 const MAX_RETRY_DELAY_MS: u64 = 600_000;
+/// An import counts as hung after this time, and this multiple of the longest completed one.
+const MIN_OVERDUE_IMPORT_MS: u64 = 4000;
+const OVERDUE_IMPORT_FACTOR: u64 = 3;
 
 fn compute_backoff_ms(attempt_count: u32, max_ms: u64) -> u64 {
     BASE_RESTART_DELAY_MS.saturating_mul(2_u64.saturating_pow(attempt_count)).min(max_ms)
@@ -43,6 +46,9 @@ pub(super) struct Executor {
     failure_count: u32,
     /// The rounds of this height that lacked only Q3, and for which it was ready but had no result.
     late_round_count: u32,
+    /// Set in the step in which the import starts, and cleared in the one in which it succeeds.
+    import_start_ms: Option<u64>,
+    is_import_overdue: bool,
     restart_at_ms: u64,
     last_failure: Option<String>,
     /// Why its latest checked result of the current height failed the node's check.
@@ -83,6 +89,7 @@ pub(crate) struct Executors {
     processes: BTreeMap<ImplementationId, Executor>,
     primary: Option<ImplementationId>,
     last_generation: u64,
+    longest_import_ms: u64,
     /// The voting gate: a primary executor of this process has reproduced a certified root.
     has_reproduced_root: bool,
 }
@@ -145,11 +152,26 @@ impl Executors {
         }
     }
 
-    /// The cross-checks that have crashed since their last result, were late twice, or disagree with `value`.
+    pub fn measure_imports(&mut self, now_ms: u64) {
+        let limit_ms = self.longest_import_ms.saturating_mul(OVERDUE_IMPORT_FACTOR).max(MIN_OVERDUE_IMPORT_MS);
+        for process in self.processes.values_mut() {
+            process.is_import_overdue = process.state == ExecutorState::Importing
+                && now_ms.saturating_sub(*process.import_start_ms.get_or_insert(now_ms)) > limit_ms;
+            if let Some(start_ms) = process.import_start_ms.take_if(|_| process.state == ExecutorState::Ready) {
+                self.longest_import_ms = self.longest_import_ms.max(now_ms.saturating_sub(start_ms));
+            }
+        }
+    }
+
+    /// The cross-checks that have crashed since their last result, were late twice, are overdue with their import, or
+    /// disagree with `value`.
     pub fn count_suspects(&self, value: &Value) -> usize {
         self.list_cross_checks()
             .filter(|process| {
-                process.failure_count > 0 || process.late_round_count > 1 || process.has_other_result(value)
+                process.failure_count > 0
+                    || process.late_round_count > 1
+                    || process.is_import_overdue
+                    || process.has_other_result(value)
             })
             .count()
     }
@@ -276,6 +298,8 @@ impl Executors {
             executions: VecDeque::new(),
             failure_count: previous.as_ref().map_or(0, |process| process.failure_count),
             late_round_count: 0,
+            import_start_ms: None,
+            is_import_overdue: false,
             restart_at_ms: 0,
             contradiction_count: previous.as_ref().map_or(0, |process| process.contradiction_count),
             contradicted_at_ms: None,

@@ -74,6 +74,7 @@ impl Execution {
             self.plan_executors(context, outbox, pending);
         }
         self.executors.restart_failed(context.get_membership(), outbox);
+        self.executors.measure_imports(context.now.monotonic_ms);
         self.executors.update_voting_gate();
     }
 

@@ -315,7 +315,7 @@ impl Ledger {
         let stores = Stores::open(options)?;
         let head = stores.import_snapshot(snapshot)?;
         let recovered = stores.recover_from_checkpoint(head.tip.height, Arc::clone(&head));
-        if let Err(StorageError::Damaged { .. }) = recovered {
+        if let Err(StorageError::Damaged { .. } | StorageError::StateDamaged(_)) = recovered {
             // Peers hold this state, and keeping it would prevent the older local one from opening.
             stores.checkpoints.remove_files(head.tip.height)?;
         }

@@ -1,0 +1,162 @@
+"""Small bugs in the timeouts and errors of both client libraries."""
+
+import json
+import time
+import uuid
+from collections.abc import Iterator
+
+import pytest
+
+from cluster import Cluster
+from cluster_clients import (
+    create_client,
+    create_genesis_sender,
+    format_current_time,
+    open_account,
+    store_signed_transfer,
+)
+from isolation import start_call
+from proxies import is_submission, start_http_proxy
+from qledger import OutcomeUnknown, Payment, RotateKey, SecretKey, Settled, Transfer, UnavailableError, WrongChainError
+
+TIMEOUT_S = 12
+# The first step ends after 9 s, so a new timeout for the second one would make a call take 21 s.
+OUTAGE_S, MAX_DURATION_S = 9, 18
+OVERLOADED = 503, b'{"error":{"code":"overloaded","message":"try later"}}'
+
+
+@pytest.fixture(scope="module")
+def cluster() -> Iterator[Cluster]:
+    with Cluster() as cluster:
+        cluster.start_network()
+        yield cluster
+
+
+def start_late_proxy(cluster):
+    """It refuses every request for OUTAGE_S after the first, and always those for an account or a submission."""
+    start_times = []
+
+    def handle_request(path, body, forward):
+        start_times.append(time.monotonic())
+        is_refused = start_times[-1] < start_times[0] + OUTAGE_S or is_submission(path, body) or "/accounts/" in path
+        return OVERLOADED if is_refused else forward(0)
+
+    return start_http_proxy(cluster, handle_request)
+
+
+def measure_call(function):
+    start = time.monotonic()
+    try:
+        return function(), time.monotonic() - start
+    except UnavailableError as error:
+        return error, time.monotonic() - start
+
+
+def test_bug_883_steps_of_an_sdk_call_share_its_timeout(cluster):
+    sender = create_genesis_sender(cluster, 3)
+    transaction = sender.sign_transaction(cluster.get_height())
+    functions = [
+        lambda client: client.get_account(1),
+        lambda client: client.send_payment(sender.key, sender.create_payment()),
+        lambda client: client.send_payment(sender.key, Payment(sender.id, uuid.uuid4(), Transfer(1, 5))),
+        lambda client: client.send_payments(sender.key, [sender.create_payment()])[0],
+        lambda client: client.submit_transaction(transaction),
+    ]
+
+    def run_function(function):
+        client = create_client(cluster, [start_late_proxy(cluster)], machine=str(uuid.uuid4()), timeout_s=TIMEOUT_S)
+        return start_call(measure_call, lambda: function(client))
+
+    results, durations_s = zip(*(call.result() for call in list(map(run_function, functions))), strict=True)
+    assert list(map(type, results)) == [UnavailableError] + [OutcomeUnknown] * 4
+    assert min(durations_s) >= TIMEOUT_S and max(durations_s) < MAX_DURATION_S, durations_s
+
+
+def test_bug_883_sdk_call_leaves_a_batch_of_later_calls_at_its_timeout(cluster):
+    sender = create_genesis_sender(cluster, 4)
+    client = create_client(cluster, [start_late_proxy(cluster)], machine=str(uuid.uuid4()), timeout_s=TIMEOUT_S)
+    calls = []
+    for _ in range(2):
+        transaction = sender.sign_transaction(cluster.get_height())
+        calls.append(start_call(measure_call, lambda item=transaction: client.submit_transaction(item)))
+        time.sleep(OUTAGE_S - 1)
+    for outcome, duration_s in (call.result() for call in calls):
+        assert isinstance(outcome, OutcomeUnknown) and TIMEOUT_S <= duration_s < MAX_DURATION_S
+
+
+def test_bug_883_steps_of_a_rust_call_share_its_timeout(cluster):
+    sender = open_account(cluster, 100)
+    # A command without an answer leaves its signed transaction.
+    path = store_signed_transfer(
+        cluster,
+        f"transfer --from={sender.id} --to=1 --amount=5 --timeout=3 --key={sender.key_path}",
+        start_http_proxy(cluster, lambda path, body, forward: OVERLOADED if is_submission(path, body) else forward(0)),
+    )
+
+    def run_line(line):
+        options = {"nodes": [start_late_proxy(cluster)], "machine": str(uuid.uuid4())}
+        return start_call(measure_call, lambda: cluster.try_command(f"{line} --timeout={TIMEOUT_S}", **options))
+
+    transfer_line = f"transfer --from=1 --to=2 --amount=5 --reference={uuid.uuid4()}"
+    calls = [run_line("balance 1"), run_line(f"transfer --resend={path}"), run_line(transfer_line)]
+    results, durations_s = zip(*(call.result() for call in calls), strict=True)
+    assert [result.returncode for result in results] == [1, 3, 3]
+    assert min(durations_s) >= TIMEOUT_S and max(durations_s) < MAX_DURATION_S, durations_s
+
+
+def test_bug_883_sdk_statement_above_the_entry_count_is_an_error(cluster):
+    client, account = create_client(cluster), open_account(cluster, 100).id
+    assert list(client.iterate_statement(account, 1)) == []
+    with pytest.raises(ValueError, match="has only 1 entries"):
+        list(client.iterate_statement(account, 2))
+
+
+def test_bug_883_sdk_statement_passes_a_rate_limit(cluster):
+    sender, client = create_genesis_sender(cluster, 6), create_client(cluster)
+    assert all(isinstance(client.send_payment(sender.key, sender.create_payment()), Settled) for _ in range(16))
+    paths = []
+
+    def refuse_every_eighth_request(path, body, forward):
+        paths.append(path)
+        return (503, b"<html>limit_req</html>") if len(paths) % 8 == 0 else forward(0)
+
+    client = create_client(cluster, [start_http_proxy(cluster, refuse_every_eighth_request)], timeout_s=10)
+    assert [entry.entry for entry in client.iterate_statement(sender.id)] == list(range(1, 17))
+
+
+def test_bug_883_sdk_names_another_chain_that_is_below_its_head(cluster):
+    with Cluster(interval_ms=1000) as other:
+        other.start_network()
+        client = create_client(cluster, [other.get_url(0)], min_height=10_000, timeout_s=20)
+        with pytest.raises(WrongChainError):
+            client.get_account(1)
+
+
+def test_bug_883_transfer_prints_json_for_a_reference_with_other_fields(cluster):
+    command_line = f"transfer --from=1 --to=2 --reference={uuid.uuid4()} --json"
+    first = json.loads(cluster.run_command(f"{command_line} --amount=5"))
+    document = json.loads(cluster.run_command(f"{command_line} --amount=6", expected_status=1))
+    assert list(document) == ["mismatch"] and document["mismatch"]["id"] == first["id"]
+
+
+def test_bug_883_retry_with_a_rotated_key_does_not_wait_for_a_node_that_is_down(cluster):
+    sender, nodes = open_account(cluster, 100), [0, f"http://{cluster.reserve_address()}"]
+    client, payment = create_client(cluster, nodes, timeout_s=60), sender.create_payment()
+    line = (
+        f"transfer --from={sender.id} --to=1 --amount=1 --reference={uuid.uuid4()} --key={sender.key_path} --timeout=3"
+    )
+    line += f" --created-at={format_current_time()}"
+    url = start_http_proxy(cluster, lambda path, body, forward: OVERLOADED if is_submission(path, body) else forward(0))
+    path = store_signed_transfer(cluster, line, url)
+    # A later signing has other bytes, and pays the stored order.
+    cluster.wait_for_blocks(0, 2)
+    cluster.run_command(line.rpartition(" --timeout")[0])
+    first = client.send_payment(sender.key, payment)
+    rotation = sender.create_payment(RotateKey(SecretKey.generate_key().public_key))
+    assert isinstance(client.send_payment(sender.key, rotation), Settled)
+
+    retry = sender.sign_transaction(first.receipt.height - 1, reference=payment.reference, lifetime=999)
+    outcome, duration_s = measure_call(lambda: client.submit_transaction(retry))
+    assert outcome == first and duration_s < 30
+    command_line = f"transfer --resend={path} --timeout=60"
+    assert measure_call(lambda: cluster.run_command(command_line, nodes=nodes))[1] < 30
