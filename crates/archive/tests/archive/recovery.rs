@@ -349,5 +349,5 @@ fn test_bug_883_recovery_continues_during_the_delay_after_a_failed_step() {
     let _handle = build_uploader(&fixture.archive, &fixture.ledger, true).start_thread().unwrap();
     wait_until("the volumes are recovered", || matches!(fixture.view.get_block(1), Ok(Some(_))));
     // Each error starts one delay.
-    assert!(matches!(fixture.archive.get_statistics().error_count, 1 | 2), "{:?}", fixture.archive.get_statistics());
+    assert_eq!(fixture.archive.get_statistics().error_count, 1);
 }
