@@ -94,9 +94,12 @@ impl World {
             let pending = Submission { transaction, id, node, incarnation, time_ms: self.now_ms, is_at_observer };
             self.clients.pending.insert(transaction.body.reference, pending);
         }
+        if transactions.is_empty() {
+            return Ok(());
+        }
         let references = transactions.iter().map(|transaction| u128::from_be_bytes(transaction.body.reference.0));
         trace!(self, "node {node} accepts the references {:x?}", Vec::from_iter(references));
-        if transactions.is_empty() { Ok(()) } else { self.step_node(node, Event::Intake(transactions[..].into())) }
+        self.step_node(node, Event::Intake(transactions[..].into()))
     }
 
     /// A transaction that an honest validator has accepted must finalize without a retry, unless it crashes.

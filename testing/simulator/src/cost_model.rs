@@ -24,6 +24,8 @@ pub struct CostModel {
     /// One signature among many.
     pub batched_signature_us: u64,
     pub execution_ns_per_transaction: u64,
+    /// Control messages lengthen a link's queue only up to this. Beyond it, the bulk connection keeps its share.
+    pub max_control_queue_us: u64,
 }
 
 impl Default for CostModel {
@@ -37,6 +39,7 @@ impl Default for CostModel {
             signature_us: 40,
             batched_signature_us: 3,
             execution_ns_per_transaction: 2000,
+            max_control_queue_us: u64::MAX,
         }
     }
 }
@@ -110,6 +113,7 @@ impl CostModel {
             signature_us: 0,
             batched_signature_us: 0,
             execution_ns_per_transaction: 0,
+            max_control_queue_us: 1_000_000,
             ..Self::default()
         }
     }
@@ -127,6 +131,11 @@ impl CostModel {
         cost.byte_count * 1_000_000 / resources.link_bytes_per_second.unwrap_or(self.link_bytes_per_second)
     }
 
+    fn reserve_link(&self, free_us: &mut u64, start_us: u64, transfer_us: u64, cost: MessageCost) -> u64 {
+        let is_queued = cost.is_bulk || free_us.saturating_sub(start_us) <= self.max_control_queue_us;
+        reserve_time(free_us, start_us, if is_queued { transfer_us } else { 0 })
+    }
+
     /// Returns the milliseconds until the message reaches the downlink of `receiver`.
     pub fn charge_sender(
         &self,
@@ -138,7 +147,7 @@ impl CostModel {
         resources.traffic.sent_bytes += cost.byte_count;
         let transfer_us = self.compute_transfer_us(resources, cost);
         let written_us = reserve_time(&mut resources.message_core_us, now_ms * 1000, self.message_us);
-        let queued_us = reserve_time(&mut resources.uplink_us, written_us, transfer_us);
+        let queued_us = self.reserve_link(&mut resources.uplink_us, written_us, transfer_us, cost);
         let sent_us = if cost.is_bulk { queued_us } else { written_us + transfer_us };
         let region_count = self.round_trips_ms.len();
         let flight_us =
@@ -152,7 +161,7 @@ impl CostModel {
     /// Returns the milliseconds until the replica receives the message.
     pub fn charge_receiver(&self, resources: &mut Resources, now_ms: u64, cost: MessageCost) -> u64 {
         let (now_us, transfer_us) = (now_ms * 1000, self.compute_transfer_us(resources, cost));
-        let downloaded_us = reserve_time(&mut resources.downlink_us, now_us, transfer_us);
+        let downloaded_us = self.reserve_link(&mut resources.downlink_us, now_us, transfer_us, cost);
         let verification_us =
             cost.signature_count.min(1) * self.signature_us + cost.signature_count * self.batched_signature_us;
         let end_us = if cost.is_bulk {

@@ -51,6 +51,8 @@ struct Fetch {
     /// Ancestors of a target, newest first, each with its transaction count, or 0 without its header.
     /// Only held batches are omitted between them.
     chain: Vec<(LaneTip, u32)>,
+    /// The target from which `chain` was started.
+    chain_target: LaneTip,
     /// Every unfinalized ancestor of the chain's oldest batch is held.
     is_linked: bool,
     /// The payloads of the latest request that are still missing.
@@ -84,7 +86,7 @@ impl Fetch {
             if batch.sequence.saturating_sub(finalized_sequence) > MAX_LANE_BATCHES as u64 {
                 return None;
             }
-            (self.chain, self.is_linked) = (vec![(batch, 0)], false);
+            (self.chain, self.chain_target, self.is_linked) = (vec![(batch, 0)], self.target, false);
         }
         self.chain.last().map(|(batch, _)| *batch)
     }
@@ -163,8 +165,9 @@ impl Fetch {
     ) -> Option<()> {
         let membership = view.context.get_membership();
         let lane = membership.get_active(id).and(view.lanes.get_lane(id))?;
-        // The owner may have abandoned the chain's branch.
-        if self.unanswered_count % 4 == 3 {
+        // The owner may have abandoned the chain's branch. The search for one target's headers is kept, because each
+        // peer may hold only a part of them.
+        if self.unanswered_count % 4 == 3 && (self.is_linked || self.chain_target != self.target) {
             self.chain.clear();
         }
         if self.unanswered_count > 0 {
@@ -256,6 +259,7 @@ impl Fetches {
             target,
             is_announced: false,
             chain: Vec::new(),
+            chain_target: target,
             is_linked: false,
             requested: Vec::new(),
             window_count: INITIAL_WINDOW_COUNT,

@@ -140,3 +140,33 @@ fn invented_head_delays_only_the_first_seal() {
     fixture.advance_time(250);
     assert_eq!(take_sealed_parents(&mut fixture).len(), 1);
 }
+
+/// Each peer has lost other batches, so each reply ends after one header.
+#[test]
+fn test_bug_913_fetch_keeps_the_headers_of_partial_replies() {
+    let seal_batch = |parent| Batch::seal(&CHAIN_ID, &derive_validator_key(OWNER), OWNER, parent, build_transactions());
+    let lane = std::iter::successors(Some(seal_batch(LaneTip::EMPTY)), |batch| Some(seal_batch(get_tip(batch))));
+    let lane = Vec::from_iter(lane.take(12));
+    let mut fixture = Fixture::boot_validator(1, Options::default());
+    fixture.complete_recovery();
+    fixture.deliver_message(OWNER, Message::Lane(LaneMessage::Head(get_tip(&lane[11]))));
+    let first_request = (0..20).find_map(|_| {
+        fixture.advance_time(4000);
+        let request = fixture
+            .take_effects(|effect| match effect {
+                Effect::Send {
+                    message: message @ (Message::BatchRequest(_) | Message::Lane(LaneMessage::HeaderRequest { .. })),
+                    ..
+                } => Some(message),
+                _ => None,
+            })
+            .into_iter()
+            .next()?;
+        if let Message::Lane(LaneMessage::HeaderRequest { tip, .. }) = request {
+            let header = lane[tip.sequence as usize - 1].get_header().content;
+            fixture.deliver_message(2, Message::Lane(LaneMessage::Headers(vec![header])));
+        }
+        if let Message::BatchRequest(request) = request { Some(request.batches) } else { None }
+    });
+    assert_eq!(first_request, Some(lane.iter().map(get_tip).collect()));
+}
