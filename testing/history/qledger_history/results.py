@@ -1,6 +1,7 @@
 """Checks every result that a client got for a transaction against the chain."""
 
 from enum import IntEnum
+from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
@@ -22,6 +23,10 @@ ANSWERS_PER_CHUNK = 4096
 # A node checks a submission at one height and may name a later one in its answer. Without `min_height`, the
 # checker assumes that it advanced by at most the blocks of this duration in between.
 MAX_ADVANCE_PER_REQUEST_MS = 64_000
+# With default settings, no smaller backlog causes a refusal, and no smaller request is admitted in parts.
+MIN_FULL_BACKLOG_COUNT, MIN_SPLIT_REQUEST_COUNT = 65_536, 129
+# A node has no capacity while it stops, and until its replica has started.
+RESTART_WINDOW_US = 30_000_000
 
 Outcome = IntEnum("Outcome", ["PENDING", "SETTLED", "REJECTED", "EXPIRED", "UNKNOWN", "REFUSED"], start=0)
 
@@ -105,6 +110,7 @@ class ResultChecker:
         self._expiries = history.transactions.view(EXPIRY_VIEW)["expiry"].copy()
         self._prefixes = prefixes
         self._is_resolved = np.zeros(len(prefixes), bool)
+        self._backlog_bounds: dict[tuple[int, int], int] = {}
 
     def check_answers(self, answers: list[Answer]) -> None:
         batches = [answer for answer in answers if answer.exchange.split_path() == ["transactions", "batch"]]
@@ -212,6 +218,38 @@ class ResultChecker:
                 keys = [key] if height <= first_height else [*keys, key]
         return keys
 
+    @cached_property
+    def _send_times_us(self) -> Array:
+        times_us = np.full(len(self._prefixes), np.inf)
+        for exchange in self._history.exchanges:
+            for first, count in exchange.sent or []:
+                times_us[first : first + count] = np.minimum(times_us[first : first + count], exchange.start_us)
+        return times_us
+
+    def _count_possible_backlog(self, height: int, time_us: int) -> int:
+        """The transactions that were sent by the end of that second, and not executed up to `height`."""
+        key = height, time_us // 1_000_000 + 1
+        if key not in self._backlog_bounds:
+            is_open = (self._executions.height == 0) | (self._executions.height > height)
+            self._backlog_bounds[key] = int((is_open & (self._send_times_us <= key[1] * 1_000_000)).sum())
+        return self._backlog_bounds[key]
+
+    def _may_lack_capacity(self, answer: Answer, first_height: int, body: Body) -> bool:
+        """Without a fault log, the node's settings and its other clients are unknown."""
+        exchange = answer.exchange
+        restarts = (event for name in ("kill", "start") for event in self._history.list_events(name))
+        return (
+            not self._history.has_fault_log
+            or body.expiry_height <= answer.height + 1
+            or sum(count for _, count in exchange.sent or []) >= MIN_SPLIT_REQUEST_COUNT
+            or any(
+                event.value == exchange.node
+                and exchange.start_us - RESTART_WINDOW_US <= event.time_us <= exchange.end_us + RESTART_WINDOW_US
+                for event in restarts
+            )
+            or self._count_possible_backlog(first_height, exchange.end_us) >= MIN_FULL_BACKLOG_COUNT
+        )
+
     def _check_refusal(self, answer: Answer, index: int, reason: int) -> None:
         signed, executed_height = self._get_transaction(index), self._executions.height[index]
         body = Body.decode(signed[:112])
@@ -229,7 +267,8 @@ class ResultChecker:
                 Refusal.EXPIRY_TOO_FAR: body.expiry_height > first_height + max_lifetime,
                 Refusal.UNKNOWN_SENDER: None in keys,
                 Refusal.WRONG_KEY: any(key not in (None, body.key) for key in keys),
-                Refusal.BACKLOG_FULL: True,
+                Refusal.BACKLOG_FULL: reason == Refusal.BACKLOG_FULL
+                and self._may_lack_capacity(answer, first_height, body),
                 Refusal.OPENING_BUDGET: body.kind in (Kind.OPEN_ACCOUNT, Kind.OPEN_MEMBER_ACCOUNT),
                 Refusal.RULE_VERSION: settings is None if body.is_unique else is_upgraded and any(body.reference),
                 Refusal.HISTORY_INCOMPLETE: body.is_unique and self._history.may_lack_history(answer.exchange),

@@ -436,6 +436,16 @@ def test_incomplete_history_is_a_valid_refusal_after_a_lost_disk(directory: Path
     assert check_history(history, 2).list_violations() == []
 
 
+@pytest.mark.parametrize("has_restart", [False, True])
+def test_backlog_full_needs_a_cause(directory: Path, has_restart: bool) -> None:
+    history = load_history(directory)
+    edit_result(Outcome.PENDING, outcome=Outcome.REFUSED, reason=Refusal.BACKLOG_FULL)(history)
+    history.events = [event for event in history.events if event.name not in ("kill", "start") or event.value != 0]
+    if has_restart:
+        history.events.append(Event("start", 0, history.events[-1].time_us - 10_000_000))
+    assert ("refusal" in check_history(history, 2).violation_counts) != has_restart
+
+
 def test_every_check_has_a_doctored_history() -> None:
     assert {check for check, _ in DOCTORS}.union(*(checks for checks, _ in CLEARING_DAY_DOCTORS)) == set(
         PROMISE_BY_CHECK
