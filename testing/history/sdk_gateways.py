@@ -28,6 +28,7 @@ SENDERS = range(50, 100)
 ORDERS_PER_SECOND = 40
 THREAD_COUNT = 48
 CLIENT_LIFETIME_S = 20
+MAX_UNKNOWN_PAYMENT_SHARE = 0.1
 
 
 def build_reference(order_index: int) -> bytes:
@@ -178,6 +179,11 @@ def check_records(history_directory: Path, output_paths: list[Path]) -> int:
             counts["violations"] += 1
             print("BROKEN", record)
     print(dict(sorted(counts.items())))
+    payment_count = sum(count for name, count in counts.items() if name.startswith("pay "))
+    unknown_count = payment_count - counts["pay Settled"] - counts["pay Cancelled"]
+    if unknown_count > MAX_UNKNOWN_PAYMENT_SHARE * payment_count:
+        print(f"BROKEN {unknown_count} of {payment_count} payments have no known outcome")
+        return 1
     return 1 if counts["violations"] or not (counts["pay Settled"] and counts["stream Block"]) else 0
 
 

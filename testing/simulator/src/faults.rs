@@ -162,6 +162,7 @@ impl World {
             ScriptedFault::StartSharedBug => self.has_shared_bug = true,
             ScriptedFault::PatchSharedBug => self.patch_shared_bug(),
             ScriptedFault::SetExecutionDelay { node, delay_ms } => self.nodes[node].execution_delay_ms = delay_ms,
+            ScriptedFault::Swap { validator, implementation } => self.swap_validator(validator, implementation),
             ScriptedFault::SendSmallBatches { node } => self.start_small_lane(node),
             ScriptedFault::DamageBatches { node } => self.damage_batches(node),
             ScriptedFault::MoveSigner { to_standby, detection_ms } => self.move_signer(to_standby, detection_ms),

@@ -18,7 +18,7 @@ pub enum Join {
         absent: ValidatorId,
         addition: ChangeAction,
     },
-    /// `absent` stays down until the joiner has voted.
+    /// `absent` stays down until the new membership has finalized a block.
     Submitted {
         absent: ValidatorId,
     },
@@ -94,9 +94,7 @@ impl World {
                     self.finish_join(absent);
                 }
             }
-            Some(Join::Submitted { absent })
-                if self.vote_checker.get_signed_height(self.scenario.stakes.len() as ValidatorId) > 0 =>
-            {
+            Some(Join::Submitted { absent }) if self.has_block_with_joiner() => {
                 self.coverage.increment_count(Counter::JoinerAdded);
                 self.finish_join(absent);
             }
@@ -105,6 +103,11 @@ impl World {
             }
             _ => {}
         }
+    }
+
+    fn has_block_with_joiner(&self) -> bool {
+        let parent = self.checker.get_tip_at(self.checker.get_tip().height.saturating_sub(1));
+        parent.registry.membership.validators.len() > self.scenario.stakes.len()
     }
 
     fn finish_join(&mut self, absent: ValidatorId) {

@@ -118,7 +118,7 @@ impl World {
     }
 
     /// Declares the swap unless it would leave no possible quorum.
-    fn swap_validator(&mut self, validator: ValidatorId, implementation: ImplementationId) {
+    pub fn swap_validator(&mut self, validator: ValidatorId, implementation: ImplementationId) {
         if self.scenario.byzantine.contains(&validator)
             || self.is_absent(validator)
             || self.checker.get_membership().get_active(validator).is_none()

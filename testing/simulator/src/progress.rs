@@ -61,7 +61,7 @@ impl World {
             return Some(format!("P5: the evidence against {proposal:?} is not recorded"));
         }
         if self.has_pending_join() {
-            return Some("the joiner has not been added, or has not voted".into());
+            return Some("no block has followed the addition of the joiner".into());
         }
         self.has_pending_operations().then(|| "a swap, rotation or change is not recorded".into())
     }

@@ -62,7 +62,7 @@ pub enum Fault {
     DamagedBatch,
     /// The remote signer of `standby_validator` starts to serve its other node.
     Standby,
-    /// One validator stops until the spare node has been added and has voted.
+    /// One validator stops until the spare node has been added, and a block has followed.
     Joiner,
 }
 
@@ -196,6 +196,11 @@ pub enum ScriptedFault {
     SetExecutionDelay {
         node: usize,
         delay_ms: u64,
+    },
+    /// The validator's operator declares it, unless that would leave no quorum.
+    Swap {
+        validator: ValidatorId,
+        implementation: ImplementationId,
     },
     /// See [`Fault::SmallBatches`].
     SendSmallBatches {

@@ -1,7 +1,8 @@
-//! The triggers of bugs 401 to 407, each run with several message schedules.
+//! The triggers of bugs 401 to 407 and 893, each run with several message schedules.
 
 use qledger_simulator::{
-    Behavior, CostModel, Counter, Coverage, Fault, Scenario, ScriptedFault, run_scenario, run_seeds,
+    Behavior, BugKind, CostModel, Counter, Coverage, ExecutorBug, Fault, Scenario, ScriptedFault, run_scenario,
+    run_seeds,
 };
 use qledger_types::testing::DEFAULT_STAKES;
 
@@ -99,4 +100,19 @@ fn test_bug_407_damaged_batches_are_fetched_again() {
         ];
     });
     assert!(coverage.get_count(Counter::DamageDetected) >= 8, "{coverage:?}");
+}
+
+/// Validator 2 leaves a wrong implementation for the only third one, which no block records before the quorum has its vote.
+#[test]
+fn test_bug_893_round_waits_for_a_slow_validator_that_has_swapped() {
+    let coverage = run_schedules(4, |scenario| {
+        scenario.stakes = vec![(0, 45), (1, 30), (2, 10), (2, 10), (3, 1)];
+        (scenario.heal_ms, scenario.has_permanent_faults) = (60_000, true);
+        scenario.bug = Some(ExecutorBug { implementation: 2, kind: BugKind::WrongStateRoot, start_ms: 3000 });
+        scenario.script = vec![
+            (6000, ScriptedFault::SetExecutionDelay { node: 2, delay_ms: 1500 }),
+            (6000, ScriptedFault::Swap { validator: 2, implementation: 3 }),
+        ];
+    });
+    assert!(coverage.get_count(Counter::FinalizedBlocks) >= 4 * 20, "{coverage:?}");
 }

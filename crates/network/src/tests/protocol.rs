@@ -104,3 +104,13 @@ async fn a_later_dial_by_the_same_process_replaces_the_session() {
     assert_eq!(open_session(&network, LOCALHOST, &tls).await.1, Ok(2));
     assert_closed(old_stream).await;
 }
+
+#[tokio::test]
+async fn the_refusal_at_the_peer_limit_names_the_setting() {
+    let network = start_node(Limits { max_unknown_peers: 1, ..Limits::default() });
+    let [first, second] = [7, 8].map(|index| Tls::new(Arc::new(derive_key(index))).unwrap());
+    let (_control, decision) = open_session(&network, LOCALHOST, &first).await;
+    assert_eq!(decision, Ok(1));
+    let refusal = open_session(&network, LOCALHOST, &second).await.1.unwrap_err();
+    assert_eq!(refusal.to_string(), "the key is unknown, and max_unknown_peers (1) is reached");
+}
