@@ -41,8 +41,8 @@ The Python model's differential runner found no mismatch with any of the four ex
 - **A node that lost a block reports that block's unexpired transactions as `Unexpired`** (`data_directory`). The oracle was
   changed to allow it, which hid a bug that the [history checker](history-checker.md) found later. It now requires `Unknown`.
 - **LeakSanitizer reported a rayon worker's queue once** (`executors`). The saved input did not reproduce it. A dropped pool
-  does not join its workers, so the likely cause is a worker that was exiting. Leak detection is now off, and the figure above
-  is from a run without it. The memory limit still applies.
+  does not join its workers, so the likely cause is a worker that was exiting. The figure above is from a run without leak detection.
+  That is on again, except for the two allocations in `leak-suppressions.txt`. Two runs of 150 s each reported only those (measured).
 
 ## Limits
 

@@ -27,10 +27,18 @@ Fixes since 04284e4 had weakened these:
 `test_api_overload.py` took the first admission as the start of a file's rows. `pay` now sends a marker for every sender, and with a million rows
 it then spends 14 s mostly in `pair_rows` (measured once). The test waits for the rows, with the same assertions.
 
+These checks were too wide or missing:
+
+| Check | Now |
+|---|---|
+| Fuzzing detected no leaks | It does, with two suppressions for exiting rayon workers. Only `executors` has run since, for 300 s |
+| The history checker accepted every `backlog_full` | It needs a cause. A doctored history fails. Four recorded histories had no such refusal |
+| The history checker ignored a command's `view` | It is compared with the chain, also beside a nested cancel. 507 views of two real runs passed |
+| `sdk_gateways.py` accepted any share of unknown outcomes | At most a tenth of the payments. One run had none in 2,747 |
+| The refusal's text at the peer limit | `the_refusal_at_the_peer_limit_names_the_setting` |
+
 **Still open.**
 
-- Fuzzing detects no leaks, since one report that did not repeat.
-- The history checker accepts every `backlog_full`, and `sdk_gateways.py` any share of unknown outcomes.
 - `bench` adds a failed group's legs to a leg that directly follows them in their block, because receipts do not mark a group's end.
-- The repetition in `lost-batches` has not been seen to run, and no test asserts the refusal's text at the peer limit.
+- The repetition in `lost-batches` has not been seen to run.
 - An executor's limit per hash is the specification's 44 bytes, and was once 40. All four passed one run with 40.
