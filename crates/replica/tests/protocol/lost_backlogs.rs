@@ -170,3 +170,16 @@ fn test_bug_913_fetch_keeps_the_headers_of_partial_replies() {
     });
     assert_eq!(first_request, Some(lane.iter().map(get_tip).collect()));
 }
+
+/// The owner holds only the first of three batches, so it cannot tell that the block includes that one.
+#[test]
+#[should_panic(expected = "known issue 918")]
+fn test_bug_918_owner_keeps_a_batch_that_a_block_may_include() {
+    let lane = build_lane();
+    let options = Options { batches: vec![lane[0].get_header().content], ..Options::default() };
+    let mut fixture = Fixture::boot_validator(OWNER, options);
+    let cut = vec![qledger_types::LaneCut { lane: OWNER, tip: get_tip(&lane[2]) }];
+    let body = qledger_types::Body { cut, ..Default::default() };
+    fixture.fetch_block(crate::fixture::build_block(&fixture.tip, 0, fixture.now.unix_ms, body));
+    assert!(take_resubmitted(&mut fixture).is_empty(), "known issue 918");
+}
