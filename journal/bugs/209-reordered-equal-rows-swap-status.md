@@ -18,3 +18,5 @@ A model tester found it on 04284e4. Two rows differed only in their labels, and 
 **Cost** (counted). 16 journal bytes for each payment. One block, and one statement entry for each payment of equal rows with different labels (bug 851). If only some of them settled, no other journal, and none of an earlier release, reports or retries them. A rejected row cannot be removed or corrected once a higher occurrence has settled, as in 04284e4.
 
 **Limit.** An earlier release reads no pairing marker. Without the journal, a file whose only equal row has another label is taken as relabelled.
+
+[Bug 882](882-copy-with-one-equal-row-claims-other-label.md) replaced this mechanism.

@@ -9,3 +9,5 @@ A model tester found it in the first fix of bug 209. After a rejected row was re
 **Test.** `test_bug_827_*` in `crates/cli/tests/operations/pay_copies.rs` and `testing/regressions/`. Without the fix, the copy's retry exited with 0. The tester's script needs the removal to succeed, so the tests continue after its refusal.
 
 **Cost** (counted). One more lookup for each rejected row, and two in a retry.
+
+[Bug 882](882-copy-with-one-equal-row-claims-other-label.md) replaced this mechanism.

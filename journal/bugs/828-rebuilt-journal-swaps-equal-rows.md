@@ -9,3 +9,5 @@ A model tester found it in the first fix of bug 209. The correction of the row t
 **Test.** `test_bug_828_*` in `crates/cli/tests/operations/pay_copies.rs`. Without the fix, the rebuilt journal exited with 1. The tester's script requires that exit status, so it stops before its check.
 
 **Cost** (counted). That of bug 209.
+
+[Bug 882](882-copy-with-one-equal-row-claims-other-label.md) replaced this mechanism.

@@ -9,3 +9,5 @@ A model tester found it in the fix of bug 209, with a randomized workload. One m
 **Test.** `testing/regressions/test_bug_851_*`. It fails on 53675a7.
 
 **Cost** (counted). Equal rows with different labels take two transactions each.
+
+[Bug 882](882-copy-with-one-equal-row-claims-other-label.md) replaced this mechanism.

@@ -9,3 +9,5 @@ A model tester found it in the fix of bug 209, with a recorded history. An equal
 **Test.** `test_bug_868_*` in `crates/cli/tests/operations/pay_copies.rs`.
 
 **Cost.** None.
+
+[Bug 882](882-copy-with-one-equal-row-claims-other-label.md) replaced this mechanism.

@@ -7,6 +7,8 @@ Model testers and reviewers found them, on 04284e4 and in the fixes since.
 | How it showed | Cause | Fix |
 |---|---|---|
 | `transfer --json` printed no JSON for a cancelled reference | That outcome was only an error | It also prints `cancel` and `view`. The receipt is nested, because a cancel's `status` is `settled`. The history checker compares it with the chain |
+| `pay` printed the settled count of only the first ambiguous group | It stopped at the first | It prints each group's count, which includes the rows that another copy has paid |
+| `pay` waited at its exit for a write to a stalled disk | Dropping the runtime waits for its blocking tasks | It abandons the write of the client state, like the other commands. A write of the journal or the result file must still return |
 | `swap --program` accepted a program that could read the key or `data_dir` | Only the start and `node check` checked the paths | The node checks them before it runs the program |
 | `hold post` of an unknown hold advised both for and against a new signing | It added the advice for a transfer | A post or void that its hold names has its own advice, because a hold is released once (W9) |
 | The part of a URL's password before a comma was printed | The list was split first, and that part has no `@` | Every part is checked before an error can quote one |
@@ -61,8 +63,6 @@ These have no expected-failure test. "Run" means that a tester saw it, often onc
 
 | Clients | Evidence |
 |---|---|
-| `pay` prints the settled count of only the first ambiguous group, and the recovery needs each. The statement has them | Read |
-| `pay` waits at its exit for a write to a stalled disk | Read |
 | A retry of a bulk or group with a rotated key waits while a node is down. A timeout discards the transitions that a client has verified. Storing them before a survey has ended would let one node with former keys fix a false history | Earlier |
 
 | Operators | Evidence |

@@ -1,29 +1,89 @@
-"""`pay` of an earlier release must not pay the edit of a row that the current release has added and paid."""
+"""A row that one machine has added and paid must not be paid again as an edit, if either runs an earlier release."""
+
+import json
+import struct
 
 import pytest
 
-from cluster import Cluster
+from cluster import Cluster, send_request
 from cluster_operations import get_earlier_program
+from cluster_payments import pay_rows
+from qledger.commitments import compute_hash
 from regression import check_regression, mark_known_bug
 
+FIRST_ROWS = [(1, 5, 10)]
+KNOWN_BUG = mark_known_bug(107)
 
-@pytest.mark.extended("needs d329190")
-@mark_known_bug(107)
-def test_bug_107_earlier_release_does_not_pay_the_edit_of_an_added_row():
-    with Cluster("--rule-version=1") as cluster:
 
-        def write_rows(machine, amounts):
-            rows = "".join(f"1,7,{amount}\n" for amount in amounts)
-            (cluster.directory / f"{machine}.csv").write_text(f"from,to,amount\n{rows}")
-            return f"pay {machine}.csv --batch-id=payroll-01 --total={sum(amounts)}"
+def upgrade_rules(cluster):
+    cluster.record_change("upgrade")
+    cluster.wait_for_blocks(0, 3)
+
+
+def add_row_as_earlier_release(cluster, sender, recipient, amount):
+    """04284e4 sent only the row (K22), and recorded no version."""
+    reference = compute_hash(0x31, struct.pack("<I10sIIQII", 10, b"payroll-01", sender, recipient, amount, 0, 0))[:16]
+    cluster.run_command(f"transfer --from={sender} --to={recipient} --amount={amount} --reference={reference.hex()}")
+
+
+@pytest.mark.extended("needs d329190 and 04284e4")
+@pytest.mark.parametrize("variable", ["QLEDGER_PREVIOUS_PROGRAM", "QLEDGER_RELEASED_PROGRAM"])
+@pytest.mark.parametrize("rule_version", [pytest.param(2, marks=KNOWN_BUG), 3])
+def test_bug_107_earlier_release_does_not_pay_the_edit_of_an_added_row(variable, rule_version):
+    with Cluster("--rule-version=1", program=get_earlier_program()) as cluster:
+        cluster.start_network()
+        upgrade_rules(cluster)
+        program, cluster.program = get_earlier_program(variable), Cluster().program
+        cluster.stop_processes(*cluster.indexes)
+        cluster.start_network()
+        balance, flags = cluster.get_balance(7), f"--timeout=5 --unused-through={cluster.get_height()}"
+        assert pay_rows(cluster, "a", FIRST_ROWS, flags, program=program) == 0
+        if rule_version == 3:
+            upgrade_rules(cluster)
+        assert pay_rows(cluster, "b", FIRST_ROWS, flags) == 0
+        assert pay_rows(cluster, "b", [*FIRST_ROWS, (1, 7, 700)], flags) == 0
+        status = pay_rows(cluster, "a", [*FIRST_ROWS, (1, 7, 750)], flags, program=program)
+        with check_regression():
+            assert (status, cluster.get_balance(7) - balance) == (3, 700)
+
+
+def test_bug_107_upgraded_chain_refuses_the_lookups_of_an_earlier_release():
+    with Cluster("--rule-version=2") as cluster:
+
+        def send_lookup(headers):
+            body = json.dumps([{"from": 1, "reference": "1" * 32}]).encode()
+            return send_request(cluster.get_url(0), "/v1/payments/lookup", body, headers).status
 
         cluster.start_network()
-        cluster.record_change("upgrade")
-        cluster.wait_for_blocks(0, 3)
-        balance = cluster.get_balance(7)
-        cluster.run_command(write_rows("a", [10]), program=get_earlier_program())
-        cluster.run_command(write_rows("b", [10]), machine="b")
-        cluster.run_command(write_rows("b", [10, 700]), machine="b")
-        cluster.try_command(write_rows("a", [10, 750]), program=get_earlier_program())
+        assert send_lookup({"Accept": "*/*"}) == 200
+        upgrade_rules(cluster)
+        assert send_lookup({"Accept": "*/*"}) == 403
+        assert send_lookup({"Accept": "*/*", "User-Agent": "curl"}) == send_lookup({}) == 200
+        assert pay_rows(cluster, "a", FIRST_ROWS) == 0
+
+
+@pytest.mark.parametrize("is_upgraded", [False, True])
+def test_bug_107_edit_of_the_sender_of_an_unrecorded_row_is_refused(is_upgraded):
+    with Cluster("--rule-version=2") as cluster:
+        cluster.start_network()
+        balance = cluster.get_balance(6)
+        assert pay_rows(cluster, "b", FIRST_ROWS) == 0
+        add_row_as_earlier_release(cluster, 2, 6, 700)
+        # Another sender's own batch has the same id.
+        assert pay_rows(cluster, "c", [(4, 7, 700)]) == 0
+        if is_upgraded:
+            upgrade_rules(cluster)
+        assert pay_rows(cluster, "b", [*FIRST_ROWS, (3, 6, 750)]) == 3
+        assert pay_rows(cluster, "b", [*FIRST_ROWS, (2, 6, 700), (3, 7, 700)]) == 0
+        assert cluster.get_balance(6) - balance == 700
+
+
+@KNOWN_BUG
+def test_bug_107_edit_of_both_accounts_of_an_unrecorded_row_is_refused():
+    with Cluster("--rule-version=2") as cluster:
+        cluster.start_network()
+        assert pay_rows(cluster, "b", FIRST_ROWS) == 0
+        add_row_as_earlier_release(cluster, 2, 6, 700)
+        status = pay_rows(cluster, "b", [*FIRST_ROWS, (3, 7, 700)])
         with check_regression():
-            assert cluster.get_balance(7) - balance == 710
+            assert status == 3

@@ -4,10 +4,8 @@ import csv
 
 from cluster import Cluster
 from cluster_clients import open_account
-from regression import check_regression, mark_known_bug
 
 
-@mark_known_bug(882)
 def test_bug_882_copies_report_one_status_for_a_label():
     with Cluster() as cluster:
         cluster.start_network()
@@ -27,5 +25,8 @@ def test_bug_882_copies_report_one_status_for_a_label():
         cluster.run_command(f"transfer --from=1 --to={sender.id} --amount=100")
         second = pay_rows("b", ["invoice-2", "invoice-1"], "--retry-rejected")
         first = pay_rows("a", ["invoice-1"])
-        with check_regression():
-            assert {first["invoice-1"], second["invoice-1"]} != {"settled", "rejected"}
+        assert {first["invoice-1"], second["invoice-1"]} != {"settled", "rejected"}
+        cluster.run_command(f"transfer --from=1 --to={sender.id} --amount=200")
+        assert set(pay_rows("b", ["invoice-2", "invoice-1"], "--retry-rejected").values()) == {"settled"}
+        assert pay_rows("a", ["invoice-1"])["invoice-1"] == "settled"
+        assert cluster.get_balance(sender.id) == 100

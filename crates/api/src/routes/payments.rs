@@ -14,7 +14,7 @@ use utoipa::IntoParams;
 
 use super::build_history_error;
 use super::payment_view::{build_receipt_view, read_view};
-use super::row_markers::{is_earlier_client, refuse_row_markers};
+use super::row_markers::{is_earlier_client, refuse_after_upgrade, refuse_row_markers};
 use crate::context::Context;
 use crate::error::{ApiError, ApiResult};
 use crate::extract::{Path, Query, ReadQuery, read_body};
@@ -105,6 +105,7 @@ pub async fn find_payments(
     let read = move |ledger: &Ledger| {
         let statuses = read_payments(ledger, &payments, false)?;
         if is_earlier_client(&headers) {
+            refuse_after_upgrade(ledger)?;
             refuse_row_markers(ledger, &statuses)?;
         }
         Ok(statuses)

@@ -1,7 +1,7 @@
-//! Stops `pay` of release d329190 at a row that a corrected file has replaced (K23).
+//! Stops `pay` of earlier releases: at a row that a corrected file has replaced, and under rule version 3 (K23).
 //!
-//! It takes every result but a settlement as a reason to sign the row's next generation, so no record on the ledger
-//! stops it. It signs nothing if its lookup fails.
+//! They read no versions of a file, and d329190 takes every result but a settlement as a reason to sign the row's next
+//! generation, so no record on the ledger stops them. They sign nothing if their lookup fails.
 
 use std::collections::{BTreeMap, HashSet};
 
@@ -20,6 +20,17 @@ const MAX_READ_BLOCKS: usize = 16;
 /// Whether these are the headers that the Rust client sent through release 04284e4.
 pub fn is_earlier_client(headers: &HeaderMap) -> bool {
     !headers.contains_key(USER_AGENT) && headers.get(ACCEPT).is_some_and(|value| value == "*/*")
+}
+
+/// A lookup of a row resembles any other, so all are refused. Earlier releases refuse a genesis of rule version 3.
+pub fn refuse_after_upgrade(ledger: &Ledger) -> ApiResult<()> {
+    let has_earlier_genesis = ledger.get_genesis().rules.as_ref().is_none_or(|rules| rules.version < 3);
+    if has_earlier_genesis && ledger.get_head().tip.registry.membership.get_rule_version() >= 3 {
+        let message = "under rule version 3 the commands and the Rust client of earlier releases may not look up \
+                       payments; upgrade them. Any other client must send a User-Agent header";
+        return Err(ApiError::new(ErrorCode::Forbidden, message));
+    }
+    Ok(())
 }
 
 pub fn refuse_row_markers(ledger: &Ledger, statuses: &[PaymentStatus]) -> ApiResult<()> {

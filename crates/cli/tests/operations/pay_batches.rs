@@ -49,7 +49,7 @@ fn copy_pays_nothing_twice_and_a_changed_file_is_refused() {
     assert_eq!(
         workspace.run_for_json("balance 1")["entry_count"],
         5,
-        "two rows, their pairing markers, and the marker"
+        "two rows, their label markers, and the marker"
     );
 }
 

@@ -324,9 +324,10 @@ fn test_bug_209_equal_rows_keep_their_statuses_in_any_order() {
     a.assert_pay(&format_equal_rows("AB"), "", 1, "1 settled, 1 rejected;");
     assert_eq!(a.read_statuses(), expected);
     assert_eq!(expected, ["A=rejected", "B=settled"]);
-    b.assert_pay(&format_equal_rows("AB"), "", 3, "2 unknown;");
+    b.assert_pay(&format_equal_rows("AB"), "", 1, "1 settled, 1 rejected;");
+    assert_eq!(b.read_statuses(), expected);
     for machine in [&a, &b] {
-        machine.assert_pay("1,8,5,B 1,7,600000000,A", "", 3, "may have removed a paid row");
+        machine.assert_pay("1,8,5,B 1,7,600000000,A", "", 3, "no longer has 1 of");
     }
     a.assert_pay("1,8,5,A 1,7,600000000,B", "", 0, "2 settled;");
     b.assert_pay(&format_equal_rows("AB"), "", 3, "replaced by a corrected file");
@@ -350,15 +351,16 @@ fn test_bug_209_relabelled_equal_rows_are_unknown_and_not_retried() {
 }
 
 #[test]
-fn test_bug_209_concurrent_copies_in_different_orders_do_not_both_pair_labels() {
+fn test_bug_209_concurrent_copies_in_different_orders_report_the_same_statuses() {
     let workspace = Workspace::create();
     let (devnet, [a, b, _]) = (workspace.start_devnet(), create_machines(&workspace));
     let node = Proxy::start(&devnet, Behavior::HoldNumber(600_000_000));
     let process = a.start_pay(&format_equal_rows("AB"), &format!("--node {}", node.url));
     wait_until(|| node.has_held_request());
-    b.assert_pay(&format_equal_rows("BA"), "", 3, "1 of the batch's equal rows settled");
+    b.assert_pay(&format_equal_rows("BA"), "", 1, "1 settled, 1 rejected;");
     node.release_requests();
     assert_exit(process, 1, "1 settled, 1 rejected;");
+    assert_eq!(a.read_statuses(), Vec::from_iter(b.read_statuses().into_iter().rev()));
     workspace.assert_received(7, 600_000_000);
 }
 
@@ -375,9 +377,9 @@ fn test_bug_827_remaining_equal_row_is_not_paid_again() {
         workspace.run_command(&format!("transfer --from {from} --to 1 --amount 900000000"));
     }
     for option in ["--retry-rejected", ""] {
-        b.assert_pay(added_row, option, 3, "1 unknown;");
+        b.assert_pay(added_row, option, 0, "1 settled;");
     }
-    a.assert_pay(added_row, "", 3, "no longer has 1 of");
+    a.assert_pay(added_row, "--retry-rejected", 0, "1 settled;");
     workspace.assert_received(7, 1_500_000_000);
 }
 
@@ -390,8 +392,9 @@ fn test_bug_828_rebuilt_journal_does_not_guess_the_labels_of_equal_rows() {
     a.assert_pay(&format_rows("B"), "", 0, "2 settled;");
     a.assert_pay(&format_rows("BA"), "", 1, "2 settled, 1 rejected;");
     b.assert_pay("1,8,10,first", "", 0, "1 settled;");
-    b.assert_pay(&format_rows("BA"), "", 3, "1 settled, 2 unknown;");
-    b.assert_pay(&format!("{} 1,7,5,B", format_rows("A")), "", 3, "may have removed a paid row");
+    b.assert_pay(&format_rows("BA"), "", 1, "2 settled, 1 rejected;");
+    assert_eq!(b.read_statuses(), ["first=settled", "B=settled", "A=rejected"]);
+    b.assert_pay(&format!("{} 1,7,5,B", format_rows("A")), "", 3, "no longer has 1 of");
     workspace.assert_received(7, 600_000_000);
 }
 
@@ -629,8 +632,77 @@ fn test_bug_868_retry_keeps_the_occurrence_of_a_label() {
     b.assert_pay(LARGE_ROW, "", 1, "1 rejected;");
     fund_sender(&workspace);
     a.assert_pay(&format!("1,7,1500000000,bonus {LARGE_ROW}"), "--retry-rejected", 1, "1 settled, 1 rejected;");
-    b.assert_pay(LARGE_ROW, "", 0, "1 settled;");
-    assert_eq!(a.read_statuses(), ["bonus=rejected", "salary=settled"]);
+    b.assert_pay(LARGE_ROW, "", 1, "1 rejected;");
+    assert_eq!(a.read_statuses(), ["bonus=settled", "salary=rejected"]);
+}
+
+#[test]
+fn test_bug_882_copy_does_not_retry_the_equal_row_that_another_copy_corrected() {
+    let workspace = Workspace::create();
+    let (_devnet, [a, b, _]) = (workspace.start_devnet(), create_machines(&workspace));
+    a.assert_pay(LARGE_ROW, "", 1, "1 rejected;");
+    b.assert_pay(LARGE_ROW, "", 1, "1 rejected;");
+    b.assert_pay(&format!("{LARGE_ROW} 1,7,1500000000,bonus"), "", 1, "2 rejected;");
+    b.assert_pay("3,8,900,salary 1,7,1500000000,bonus", "", 1, "1 settled, 1 rejected;");
+    fund_sender(&workspace);
+    a.assert_pay(LARGE_ROW, "--retry-rejected", 3, "replaced by a corrected file");
+    workspace.assert_received(7, 0);
+    b.assert_pay("3,8,900,salary 1,7,1500000000,bonus", "--retry-rejected", 0, "2 settled;");
+}
+
+#[test]
+fn test_bug_882_row_does_not_take_the_payment_of_the_equal_row_that_it_replaces() {
+    let workspace = Workspace::create();
+    let (_devnet, [a, b, _]) = (workspace.start_devnet(), create_machines(&workspace));
+    for machine in [&a, &b] {
+        machine.assert_pay("1,7,5,A", "", 0, "1 settled;");
+    }
+    a.assert_pay("1,7,5,A 1,7,5,B", "", 0, "2 settled;");
+    b.assert_pay("1,7,5,A 1,7,5,C", "", 3, "2 of the batch's equal rows settled");
+    b.assert_pay("1,7,5,C 1,7,5,A 1,7,5,B", "", 0, "3 settled;");
+    workspace.assert_received(7, 15);
+}
+
+#[test]
+fn test_bug_882_skipped_version_does_not_lose_the_label_of_its_pending_row() {
+    let workspace = Workspace::create();
+    let (devnet, [a, b, c]) = (workspace.start_devnet(), create_machines(&workspace));
+    let format_rows = |labels| format!("1,8,10,first {}", format_equal_rows(labels));
+    for machine in [&a, &b, &c] {
+        machine.assert_pay("1,8,10,first", "", 0, "1 settled;");
+    }
+    let node = Proxy::start(&devnet, Behavior::HoldNumber(600_000_000));
+    let process = a.start_pay(&format_rows("A"), &format!("--node {}", node.url));
+    wait_until(|| node.has_held_request());
+    // The ledger records the next version, but not yet its labels.
+    let row_ids = [(1, 7, 600_000_000, 0), (1, 7, 600_000_000, 1), (1, 8, 10, 0)];
+    let reference = Hash::from_value(HashTag::BatchReference, &("january", 2u8, 2u32)).into();
+    send_marker(&devnet, reference, compute_file_digest(&row_ids));
+    b.assert_pay(&format_rows("BA"), "", 3, "another copy of the file has added");
+    node.release_requests();
+    assert_exit(process, 0, "2 settled;");
+    a.assert_pay(&format_rows("BA"), "", 1, "2 settled, 1 rejected;");
+    b.assert_pay(&format_rows("BA"), "", 1, "2 settled, 1 rejected;");
+    assert_eq!(b.read_statuses(), ["first=settled", "B=rejected", "A=settled"]);
+}
+
+#[test]
+fn test_bug_883_each_group_of_an_earlier_release_has_its_settled_count_and_can_be_completed() {
+    let workspace = Workspace::create();
+    let (devnet, [a, ..]) = (workspace.start_devnet(), create_machines(&workspace));
+    let row_ids = [(1, 7, 400_000_000, 0), (1, 7, 400_000_000, 1), (1, 8, 150_000_000, 0)];
+    pay_as_earlier_release(&workspace, &devnet, &row_ids, &[(1, 7, 400_000_000, 2), (1, 8, 150_000_000, 1)]);
+    let rows = format!("{} 1,8,150000000,D 1,8,150000000,E", format_equal_rows("ABC").replace("600", "400"));
+    for (count, to) in [(2, 7), (1, 8)] {
+        let text = format!(
+            "{count} of the batch's equal rows settled, and the ledger does not record their labels: from 1, to {to}"
+        );
+        a.assert_pay(&rows, "", 3, &text);
+    }
+    a.assert_pay(&rows.replace("400000000,C", "5,C"), "", 3, "may have removed a paid row");
+    fund_sender(&workspace);
+    a.assert_pay(&rows, "--retry-rejected", 0, "5 settled;");
+    workspace.assert_received(7, 1_200_000_000);
 }
 
 #[test]

@@ -6,7 +6,7 @@ use qledger_schema::ReceiptView;
 use qledger_types::{Height, Transaction, TransactionId};
 
 use super::batch::{Order, RowId};
-use super::numbering::LabelDigest;
+use super::labels::LabelDigest;
 
 const CANCELLED_REASON: &str = "cancelled";
 /// The reason of a removed row that a marker of this journal has closed.
@@ -52,25 +52,15 @@ pub struct Attempt {
     pub replaced_index: Option<usize>,
     pub resolution: Option<Resolution>,
     pub receipt_id: Option<TransactionId>,
-    /// `None` while the journal does not know for which of several equal rows it was signed.
+    /// The label of its row, which the next generation inherits. A label marker takes precedence.
     pub label: Option<LabelDigest>,
-    /// The latest label of an earlier generation. It keeps a row at its occurrence, but proves nothing.
-    pub earlier_label: Option<LabelDigest>,
     /// `--cancel` added it after a rejection. Without a result, only `--retry-rejected` may sign it as a payment.
     pub is_cancel_pending: bool,
 }
 
 impl Attempt {
     pub fn new(request: Request, replaced_index: Option<usize>) -> Self {
-        Self {
-            request,
-            replaced_index,
-            resolution: None,
-            receipt_id: None,
-            label: None,
-            earlier_label: None,
-            is_cancel_pending: false,
-        }
+        Self { request, replaced_index, resolution: None, receipt_id: None, label: None, is_cancel_pending: false }
     }
 
     pub fn get_row(&self) -> RowId {

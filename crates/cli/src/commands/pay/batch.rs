@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, HashMap};
 
 use anyhow::{Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
-use qledger_client::{MARKER_FLAG, Payment, SentPayments};
+use qledger_client::{MARKER_FLAG, Payment, SentPayments, TransactionOutcome};
 use qledger_schema::ReceiptView;
 use qledger_types::{AccountId, Action, Hash, HashTag, Height, PaymentId, Reference, TransactionKind};
 
@@ -112,8 +112,11 @@ impl Registration {
         MARKER_FLAG | self.digest
     }
 
-    /// Whether `receipt` is this file's marker in the older form: a rejected transfer to its own sender.
-    pub fn matches_transfer_marker(&self, receipt: &ReceiptView) -> bool {
+    /// Whether the result of a marker is this file's. Its older form is a rejected transfer to its own sender.
+    pub fn is_marker(&self, outcome: &TransactionOutcome) -> bool {
+        let TransactionOutcome::Executed(receipt) = outcome else {
+            return matches!(outcome, TransactionOutcome::Cancelled(_));
+        };
         (receipt.kind, receipt.to, receipt.amount.0) == (TransactionKind::Transfer, Some(receipt.from), self.digest)
     }
 

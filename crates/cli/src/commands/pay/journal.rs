@@ -4,7 +4,7 @@
 //! frame, then syncs the header's `committed_length`. Bytes beyond that length were never acted on and are
 //! overwritten. Damage below it is an error, because dropping a transaction that was sent would pay its row again.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::fs::File;
 use std::io::{BufReader, Read};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
@@ -17,7 +17,7 @@ use qledger_types::{AccountId, Hash, TransactionId, encode};
 use super::attempt::{Attempt, Request, Resolution};
 use super::batch::{Order, Registration, RowId};
 use super::input::Payment;
-use super::numbering::{LabelDigest, compute_label_digest};
+use super::labels::{LabelDigest, compute_label_digest};
 
 const MAGIC: [u8; 8] = *b"QLEDGERP";
 /// Version 1 has only the first two kinds of [`Entry`], and version 2 the first seven.
@@ -52,7 +52,7 @@ pub enum Entry {
     /// The form of `Decided` in version 1.
     Resolved(Vec<(usize, Resolution)>),
     BatchId(String),
-    /// Each with its [`Attempt::replaced_index`].
+    /// The form of `Labelled` in version 2.
     Ordered(Vec<(Order, Option<usize>)>),
     /// By attempt index.
     Decided(Vec<(usize, Resolution, Option<TransactionId>)>),
@@ -65,10 +65,15 @@ pub enum Entry {
     FileVersion(u64),
     /// By attempt index.
     Labels(Vec<(usize, LabelDigest)>),
-    /// The form of `Ordered` for `--cancel`.
-    CancelsOrdered(Vec<(Order, Option<usize>)>),
+    /// Each with its [`Attempt::replaced_index`], and its label unless it inherits one. `is_cancel` is `--cancel`.
+    Labelled {
+        orders: Vec<(Order, Option<usize>, Option<LabelDigest>)>,
+        is_cancel: bool,
+    },
     /// Added rows for which this release has checked that the ledger has a version.
     VersionedRows(Vec<RowId>),
+    /// The `deadline_ms` of each of these rows' label markers on the ledger.
+    LabelMarkers(Vec<(RowId, u64)>),
 }
 
 pub struct Journal {
@@ -83,6 +88,7 @@ pub struct Journal {
     /// The number of attempts before the registration, which are those of the first file.
     first_attempt_count: usize,
     versioned_rows: HashSet<RowId>,
+    label_markers: HashMap<RowId, u64>,
 }
 
 /// Whether a run may have sent a transaction from the journal at `path`. True for an unreadable, damaged or locked file.
@@ -109,6 +115,7 @@ impl Journal {
             file_deadlines,
             first_attempt_count,
             versioned_rows: HashSet::new(),
+            label_markers: HashMap::new(),
         }
     }
 
@@ -168,8 +175,10 @@ impl Journal {
                     self.attempts.push(Attempt { label, ..Attempt::new(request, replaced_index) });
                 }
             }
-            Entry::Ordered(orders) => self.add_orders(orders, false),
-            Entry::CancelsOrdered(orders) => self.add_orders(orders, true),
+            Entry::Ordered(orders) => {
+                self.add_orders(orders.into_iter().map(|(order, index)| (order, index, None)), false)
+            }
+            Entry::Labelled { orders, is_cancel } => self.add_orders(orders.into_iter(), is_cancel),
             Entry::Resolved(results) => {
                 let results = results.into_iter().map(|(index, resolution)| (index, resolution, None));
                 self.apply_entry(Entry::Decided(results.collect()))?;
@@ -195,15 +204,20 @@ impl Journal {
             }
             Entry::FileVersion(deadline_ms) => _ = self.file_deadlines.insert(deadline_ms),
             Entry::VersionedRows(rows) => self.versioned_rows.extend(rows),
+            Entry::LabelMarkers(markers) => self.label_markers.extend(markers),
         }
         Ok(())
     }
 
-    fn add_orders(&mut self, orders: Vec<(Order, Option<usize>)>, is_cancel: bool) {
-        for (order, replaced_index) in orders {
+    fn add_orders(
+        &mut self,
+        orders: impl Iterator<Item = (Order, Option<usize>, Option<LabelDigest>)>,
+        is_cancel: bool,
+    ) {
+        for (order, replaced_index, label) in orders {
             let replaced = replaced_index.and_then(|index| self.attempts.get(index));
             self.attempts.push(Attempt {
-                earlier_label: replaced.and_then(|attempt| attempt.label.or(attempt.earlier_label)),
+                label: replaced.and_then(|attempt| attempt.label).or(label),
                 is_cancel_pending: is_cancel && replaced.and_then(Attempt::get_rejection_height).is_some(),
                 ..Attempt::new(Request::Unique(order), replaced_index)
             });
@@ -244,6 +258,10 @@ impl Journal {
 
     pub fn has_marker(&self, sender: AccountId) -> bool {
         self.marked_senders.contains(&sender)
+    }
+
+    pub fn get_label_markers(&self) -> &HashMap<RowId, u64> {
+        &self.label_markers
     }
 
     pub fn has_file_version(&self, deadline_ms: u64) -> bool {

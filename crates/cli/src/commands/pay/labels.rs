@@ -1,76 +1,90 @@
-//! Journals the label of an attempt, unless another copy may give that attempt the label of an equal row (K22).
+//! Records the label of each occurrence: in the journal, and on the ledger if equal rows differ in it (K22).
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use qledger_client::{MARKER_FLAG, Payment, TransactionOutcome};
-use qledger_types::{Action, Hash, HashTag};
+use qledger_types::{Action, Hash, HashTag, Height};
 
 use super::attempt::Attempt;
 use super::batch::RowId;
-use super::input::PaymentRow;
 use super::journal::Entry;
-use super::numbering::compute_label_digest;
+use super::matching::map_current_attempts;
+use super::numbering::Uncertainty;
+use super::other_versions::RENUMBERED_MESSAGE;
 use super::sender::Sender;
 use crate::sending::SenderKeys;
 
+pub type LabelDigest = u64;
+
+/// The label of a result that another copy has signed. It matches no row.
+pub const UNVERIFIED_LABEL: LabelDigest = 0;
+
+pub fn compute_label_digest(label: &str) -> LabelDigest {
+    compute_digest(&label)
+}
+
+/// The `deadline_ms` of a label marker.
+pub fn compute_label_deadline(batch_id: &str, label: LabelDigest) -> u64 {
+    MARKER_FLAG | compute_digest(&(batch_id, label))
+}
+
+fn compute_digest(value: &impl borsh::BorshSerialize) -> u64 {
+    u64::from_le_bytes(*Hash::from_value(HashTag::BatchContent, value).0.first_chunk().expect("a digest has 32 bytes"))
+}
+
+/// The label marker of `row`, without its label.
+pub fn build_label_marker(batch_id: &str, row: RowId, unused_through: Option<Height>) -> Payment {
+    let reference = Hash::from_value(HashTag::BatchReference, &(batch_id, 3u8, row)).into();
+    Payment { deadline_ms: MARKER_FLAG, unused_through, ..Payment::new(row.from, reference, Action::Cancel) }
+}
+
 impl Sender {
-    /// Journals each label whose pairing is certain. A pending attempt needs `owns_attempt` of its index and group id.
-    pub fn save_labels(&self, owns_attempt: impl Fn(usize, RowId) -> bool) -> Result<()> {
-        let (pairing, mut labels) = (self.pair_rows()?, Vec::new());
-        for (row, index) in self.payment_rows.iter().zip(pairing.matches) {
-            let Some(index) = index else { continue };
-            let (journal, group_id) = (self.journal.lock(), RowId::from(&row.payment));
-            let (attempt, label) = (&journal.get_attempts()[index], compute_label_digest(&row.payment.reference));
-            let is_certain = !pairing.uncertain_groups.contains_key(&group_id);
-            let is_known = match attempt.resolution {
-                Some(_) => is_certain,
-                None => owns_attempt(index, group_id) && (is_certain || attempt.label.is_none()),
-            };
-            if is_known && attempt.label != Some(label) {
-                labels.push((index, label));
-            }
-        }
+    /// The id and label of each row whose occurrence no other label can own.
+    pub fn list_certain_labels(&self) -> Vec<(RowId, LabelDigest)> {
+        let pairing = self.pair_rows();
+        let is_certain = |row: &RowId| {
+            let group_id = row.get_group_id();
+            !pairing.unpaired_groups.contains(&group_id)
+                && pairing.uncertain_groups.get(&group_id) != Some(&Uncertainty::Unverified)
+        };
+        let labels = self.payment_rows.iter().map(|row| compute_label_digest(&row.payment.reference));
+        pairing.rows.iter().copied().zip(labels).filter(|(row, _)| is_certain(row)).collect()
+    }
+
+    /// Journals the certain labels that differ from those of their attempts.
+    pub fn save_labels(&self) -> Result<()> {
+        let (labels, journal) = (self.list_certain_labels(), self.journal.lock());
+        let indexes = map_current_attempts(journal.get_attempts());
+        let labels = labels.into_iter().filter_map(|(row, label)| Some((*indexes.get(&row)?, label)));
+        let labels =
+            Vec::from_iter(labels.filter(|&(index, label)| journal.get_attempts()[index].label != Some(label)));
+        drop(journal);
         if labels.is_empty() { Ok(()) } else { self.append_entry(Entry::Labels(labels)).map(drop) }
     }
 
-    /// Two copies can sign one order for different labels. Consensus admits the pairing marker of only one of them.
-    pub async fn label_pending_orders(&self, keys: &SenderKeys) -> Result<()> {
-        let (groups, mut owned_indexes) = (self.list_groups_with_distinct_labels(), HashSet::new());
-        if !groups.is_empty() && !self.arguments.cancel && self.stop_reason.get().is_none() {
-            let (indexes, markers) = self.build_pairing_markers(&groups).await?;
-            let outcomes = self.client.send_payments(&markers, &|from| keys.get_key(from)).await;
-            for (index, outcome) in indexes.into_iter().zip(outcomes) {
-                match outcome {
-                    TransactionOutcome::Cancelled(_) => _ = owned_indexes.insert(index),
-                    TransactionOutcome::Unknown { reason } => drop(self.stop_reason.set(reason)),
-                    _ => {}
-                }
+    /// Sends the missing label markers of each group with a pending order, and reads which labels the ledger accepted.
+    pub async fn send_label_markers(&self, keys: &SenderKeys) -> Result<()> {
+        let (pairing, unused_through) = (self.pair_rows(), self.get_bound().await?);
+        let pending_orders = self.list_unresolved(Attempt::get_order).into_iter();
+        let group_ids: HashSet<_> = pending_orders.map(|(_, order)| order.row.get_group_id()).collect();
+        let build_marker = |&index: &usize| {
+            let (row, label) = (pairing.rows[index], compute_label_digest(&self.payment_rows[index].payment.reference));
+            let deadline_ms = compute_label_deadline(&self.batch_id, label);
+            let marker = Payment { deadline_ms, ..build_label_marker(&self.batch_id, row, unused_through) };
+            group_ids.contains(&row.get_group_id()).then_some(marker)
+        };
+        let markers = Vec::from_iter(pairing.unmarked_indexes.iter().filter_map(build_marker));
+        if markers.is_empty() || self.stop_reason.get().is_some() {
+            return Ok(());
+        }
+        for outcome in self.client.send_payments(&markers, &|from| keys.get_key(from)).await {
+            if let TransactionOutcome::Unknown { reason } = outcome {
+                drop(self.stop_reason.set(reason));
+                return Ok(());
             }
         }
-        self.save_labels(|index, group_id| !groups.contains(&group_id) || owned_indexes.contains(&index))
-    }
-
-    fn list_groups_with_distinct_labels(&self) -> HashSet<RowId> {
-        let (mut first_labels, payments) = (HashMap::new(), self.payment_rows.iter().map(|row| &row.payment));
-        let labels = payments.map(|payment| (RowId::from(payment), &payment.reference));
-        labels.filter(|&(id, label)| *first_labels.entry(id).or_insert(label) != label).map(|(id, _)| id).collect()
-    }
-
-    /// One marker for each pending order in `groups`, with the index of its attempt. Its reference depends only on the
-    /// order, so that every version of the file competes for it.
-    async fn build_pairing_markers(&self, groups: &HashSet<RowId>) -> Result<(Vec<usize>, Vec<Payment>)> {
-        let unused_through = self.get_bound().await?;
-        let pending_orders = HashMap::<_, _>::from_iter(self.list_unresolved(Attempt::get_order));
-        let build_marker = |(row, index): (&PaymentRow, Option<usize>)| {
-            let order = pending_orders.get(&index?).filter(|order| groups.contains(&order.row.get_group_id()))?;
-            let reference =
-                Hash::from_value(HashTag::BatchReference, &(&self.batch_id, 3u8, order.row, order.generation));
-            let digest = Hash::from_value(HashTag::BatchContent, &(&self.batch_id, &row.payment.reference));
-            let deadline_ms = MARKER_FLAG | u64::from_le_bytes(*digest.0.first_chunk().expect("a digest has 32 bytes"));
-            let cancel = Payment::new(order.row.from, reference.into(), Action::Cancel);
-            Some((index?, Payment { deadline_ms, unused_through, ..cancel }))
-        };
-        Ok(self.payment_rows.iter().zip(self.pair_rows()?.matches).filter_map(build_marker).unzip())
+        ensure!(!self.fetch_other_versions().await?, RENUMBERED_MESSAGE);
+        Ok(())
     }
 }

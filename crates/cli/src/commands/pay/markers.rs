@@ -22,7 +22,7 @@ impl Sender {
         let journal = self.journal.lock();
         let has_version_1_rows = journal.get_attempts().iter().any(|attempt| attempt.get_order().is_none());
         let stored = journal.get_registration().0;
-        (stored.unwrap_or_else(|| Registration::new(&self.rows, has_version_1_rows)), has_version_1_rows)
+        (stored.unwrap_or_else(|| Registration::new(&self.get_rows(), has_version_1_rows)), has_version_1_rows)
     }
 
     /// The markers of `senders` that the ledger lacks. Fails if one of them has the marker of another file.
@@ -63,10 +63,8 @@ impl Sender {
 
     fn check_marker(&self, registration: &Registration, outcome: &TransactionOutcome) -> Result<()> {
         match outcome {
-            TransactionOutcome::Cancelled(_) => {}
-            TransactionOutcome::Executed(receipt) if registration.matches_transfer_marker(receipt) => {}
             TransactionOutcome::Unknown { reason } => drop(self.stop_reason.set(reason.clone())),
-            _ => bail!(self.describe_used_batch_id()),
+            _ => ensure!(registration.is_marker(outcome), self.describe_used_batch_id()),
         }
         Ok(())
     }
@@ -129,6 +127,16 @@ impl Sender {
         Ok(Some((deadlines, marker)))
     }
 
+    /// Fails if this file is a version, and the journal lacks a row of the previous one. That row may be pending in
+    /// another copy, under a label that this journal does not know.
+    pub async fn check_previous_version(&self, registration: &Registration) -> Result<()> {
+        let (deadlines, marker) = self.fetch_file_versions(registration, LookupPurpose::SignKnownBatch).await?;
+        if let Some(pair) = deadlines.windows(2).find(|pair| pair[1] == marker.deadline_ms) {
+            ensure!(self.has_rows_of_version(pair[0])?, OTHER_VERSION_MESSAGE);
+        }
+        Ok(())
+    }
+
     /// Whether the ledger lacks this file, and the journal has every row of the latest version. A file that only removes
     /// rows is no version, and a copy that never had those rows must still run it.
     pub async fn can_take_version(&self, registration: &Registration) -> Result<bool> {
@@ -143,7 +151,7 @@ impl Sender {
         registration: &Registration,
         purpose: LookupPurpose,
     ) -> Result<(Vec<u64>, Payment)> {
-        let (unused_through, deadline_ms) = (self.get_bound().await?, compute_file_deadline(&self.rows));
+        let (unused_through, deadline_ms) = (self.get_bound().await?, compute_file_deadline(&self.get_rows()));
         let build_marker = |version| Payment {
             unused_through,
             ..registration.build_version_marker(&self.batch_id, version, deadline_ms)
@@ -170,7 +178,7 @@ impl Sender {
     fn has_rows_of_version(&self, deadline_ms: u64) -> Result<bool> {
         let matches = self.match_rows()?;
         let journaled_rows =
-            Vec::from_iter(self.rows.iter().zip(matches).filter_map(|(row, index)| index.and(Some(*row))));
+            Vec::from_iter(self.get_rows().iter().zip(matches).filter_map(|(row, index)| index.and(Some(*row))));
         Ok(self.journal.lock().has_file_version(deadline_ms) || compute_file_deadline(&journaled_rows) == deadline_ms)
     }
 }

@@ -1,5 +1,6 @@
 //! Matches the rows of a payment file, which may have been edited, with the attempts of earlier runs.
 
+use std::cmp::Reverse;
 use std::collections::{HashMap, HashSet};
 
 use anyhow::{Result, bail};
@@ -7,26 +8,36 @@ use anyhow::{Result, bail};
 use super::attempt::Attempt;
 use super::batch::RowId;
 
+/// The index of each occurrence's current attempt.
+///
+/// Transactions of version 1 take the lowest free occurrences, those that may have settled first.
+pub fn map_current_attempts(attempts: &[Attempt]) -> HashMap<RowId, usize> {
+    let replaced: HashSet<_> = attempts.iter().filter_map(|attempt| attempt.replaced_index).collect();
+    let (mut orders, mut transactions): (Vec<_>, Vec<_>) = (0..attempts.len())
+        .filter(|index| !replaced.contains(index))
+        .partition(|index| attempts[*index].get_order().is_some());
+    // Of two attempts with one id, the map keeps the last.
+    orders.sort_by_key(|&index| (attempts[index].may_have_settled(), Reverse(index)));
+    transactions.sort_by_key(|index| !attempts[*index].may_have_settled());
+    let mut indexes: HashMap<_, _> = orders.into_iter().map(|index| (attempts[index].get_row(), index)).collect();
+    let mut last_rows = HashMap::new();
+    for index in transactions {
+        let row = last_rows.entry(attempts[index].get_row()).or_insert(attempts[index].get_row());
+        while indexes.contains_key(row) {
+            row.occurrence += 1;
+        }
+        indexes.insert(*row, index);
+    }
+    indexes
+}
+
 /// Returns the index of each row's current attempt. Equal rows are separate payments.
 ///
 /// A payment that may have settled must still be in the file: an edited row cannot be told from a new one.
 pub fn match_attempts(rows: &[RowId], attempts: &[Attempt]) -> Result<Vec<Option<usize>>> {
-    let replaced: HashSet<_> = attempts.iter().filter_map(|attempt| attempt.replaced_index).collect();
-    let mut indexes: Vec<_> = (0..attempts.len()).rev().filter(|index| !replaced.contains(index)).collect();
-    // Rows take attempts from the end of each list, so those that may have settled are matched first.
-    indexes.sort_by_key(|index| attempts[*index].may_have_settled());
-    let (mut orders, mut transactions) = (HashMap::new(), HashMap::<RowId, Vec<usize>>::new());
-    for index in indexes {
-        match attempts[index].get_order() {
-            Some(order) => drop(orders.insert(order.row, index)),
-            None => transactions.entry(attempts[index].get_row()).or_default().push(index),
-        }
-    }
-    let take_attempt =
-        |row| orders.remove(row).or_else(|| transactions.get_mut(&RowId { occurrence: 0, ..*row })?.pop());
-    let matches = rows.iter().map(take_attempt).collect();
-    let unmatched = orders.into_values().chain(transactions.into_values().flatten());
-    let missing: Vec<_> = unmatched.filter(|index| attempts[*index].may_have_settled()).collect();
+    let mut indexes = map_current_attempts(attempts);
+    let matches = rows.iter().map(|row| indexes.remove(row)).collect();
+    let missing: Vec<_> = indexes.into_values().filter(|index| attempts[*index].may_have_settled()).collect();
     if let Some(RowId { from, to, amount, .. }) = missing.iter().min().map(|index| attempts[*index].get_row()) {
         bail!(
             "the file no longer has {} of this batch's payments that settled or still may. The first is: from {from}, \
@@ -65,8 +76,13 @@ mod tests {
                 Attempt { resolution, ..Attempt::new(request, replaced_index) }
             },
         );
-        let match_amounts =
-            |amounts: &[u64]| match_attempts(&Vec::from_iter(amounts.iter().copied().map(build_row)), &attempts);
+        let match_amounts = |amounts: &[u64]| {
+            let count_earlier =
+                |index: usize| amounts[..index].iter().filter(|other| **other == amounts[index]).count();
+            let build_id =
+                |index: usize| RowId { occurrence: count_earlier(index) as u32, ..build_row(amounts[index]) };
+            match_attempts(&Vec::from_iter((0..amounts.len()).map(build_id)), &attempts)
+        };
         assert_eq!(match_amounts(&[6, 5, 5, 6, 7]).unwrap(), [Some(2), Some(1), None, Some(3), None]);
         assert_eq!(match_amounts(&[5, 6]).unwrap(), [Some(1), Some(2)]);
         assert!(match_amounts(&[5, 60]).unwrap_err().to_string().contains("amount 6."));

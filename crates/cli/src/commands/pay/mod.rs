@@ -33,6 +33,7 @@ pub use self::input::read_payments;
 use self::input::{PaymentRow, sum_amounts};
 use self::journal::{Journal, may_hold_attempts};
 use self::location::{find_journal, get_default_path, has_journal, link_journal};
+use self::numbering::pair_rows;
 use self::report::{ReportOptions, Status, has_version_1_results, prepare_result_file, write_results};
 use self::sender::Sender;
 use crate::connection::NetworkArguments;
@@ -148,7 +149,10 @@ fn pay_file(arguments: &Arguments, input_path: &Path, journal_path: &mut PathBuf
             |error: &_| print_progress!("cannot verify that no copy has retried the rejected rows: {error:#}");
         anyhow::Ok(confirmation.inspect_err(print_error).is_ok())
     };
-    let result = tokio::runtime::Runtime::new()?.block_on(run_until_interrupt(run_batch));
+    let runtime = tokio::runtime::Runtime::new()?;
+    let result = runtime.block_on(run_until_interrupt(run_batch));
+    // Dropping it would wait for the blocking tasks of abandoned calls, such as a write to a stalled disk.
+    runtime.shutdown_background();
     let are_rejections_confirmed = result.unwrap_or_else(|error| {
         print_progress!("{error:#}");
         Ok(false)
@@ -169,8 +173,9 @@ fn check_lost_journal(journal_path: &Path, result_path: &Path) -> Result<()> {
 
 /// Returns the row count of each status.
 fn write_result_file(sender: &Sender, path: &Path, options: ReportOptions) -> Result<BTreeMap<Status, usize>> {
-    let (pairing, mut counts) = (sender.pair_rows()?, BTreeMap::new());
-    let journal = sender.journal.lock();
+    // An abandoned task may still append to the journal.
+    let (journal, mut counts) = (sender.journal.lock(), BTreeMap::new());
+    let pairing = pair_rows(&sender.payment_rows, &journal, &sender.other_versions.lock());
     prepare_result_file(path)?.write_content(|writer| {
         counts = write_results(writer, &sender.payment_rows, &pairing, &journal, options)?;
         Ok(())
@@ -187,7 +192,7 @@ fn report_results(sender: &Sender, path: &Path, are_rejections_confirmed: bool) 
     if counts.contains_key(&Status::Unknown) {
         sender.stop_reason.get().iter().for_each(|reason| print_progress!("{reason}"));
         let is_finished = are_rejections_confirmed && sender.stop_reason.get().is_none();
-        let uncertain_groups = if is_finished { sender.pair_rows()?.uncertain_groups } else { BTreeMap::new() };
+        let uncertain_groups = if is_finished { sender.pair_rows().uncertain_groups } else { BTreeMap::new() };
         for (group_id, uncertainty) in &uncertain_groups {
             print_progress!("{}", uncertainty.describe_group(*group_id));
         }
@@ -223,8 +228,9 @@ async fn send_payments(sender: &Arc<Sender>) -> Result<()> {
     let is_settled =
         |index: &Option<usize>| index.is_some_and(|index| sender.journal.lock().get_attempts()[index].is_settled());
     // Without its markers, a copy of a batch from rule version 1 would be paid again, and so would an edited row.
-    let is_registered = sender.rows.iter().all(|row| sender.journal.lock().has_marker(row.from));
-    if is_registered && !sender.has_unrecorded_version() && matches.iter().all(is_settled) {
+    let is_registered = sender.get_rows().iter().all(|row| sender.journal.lock().has_marker(row.from));
+    let is_finished = matches.iter().all(is_settled) && sender.pair_rows().uncertain_groups.is_empty();
+    if is_registered && !sender.has_unrecorded_version() && is_finished {
         sender.print_earlier_count();
         return sender.save_file_version();
     }
@@ -235,6 +241,7 @@ async fn send_payments(sender: &Arc<Sender>) -> Result<()> {
     );
     mark_unknown(sender.check_unique_retries(&matches).await)?;
     sender.resend_transactions().await?;
+    sender.renumber_rows();
     match sender.stop_reason.get() {
         Some(_) => Ok(()),
         None => sender.send_orders().await,

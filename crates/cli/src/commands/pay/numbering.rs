@@ -1,51 +1,42 @@
-//! Pairs equal rows with their attempts (K22).
+//! Gives each row of a file its id, and so decides which of several equal rows owns which payment (K22).
 //!
-//! The ledger has no labels, and row ids depend only on the number of equal rows. So only the journal that signed an
-//! attempt has its label, and a pairing that needs any other label is uncertain.
+//! An occurrence has at most one label, for good. Equal rows are paired by those labels. If the labels are not known,
+//! the rows are numbered by line, and have a status only if every pairing would give them the same one.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
-use std::mem::discriminant;
-
-use anyhow::Result;
-use qledger_types::{Hash, HashTag};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use super::attempt::{Attempt, REPLACED_REASON};
 use super::batch::RowId;
 use super::input::PaymentRow;
-use super::matching::{list_removed_attempts, match_attempts};
+use super::journal::Journal;
+use super::labels::{compute_label_deadline, compute_label_digest};
+use super::matching::map_current_attempts;
 use super::other_versions::OtherVersions;
 
-pub type LabelDigest = [u8; 8];
-
-pub fn compute_label_digest(label: &str) -> LabelDigest {
-    *Hash::from_value(HashTag::BatchContent, &label).0.first_chunk().expect("a digest has 32 bytes")
-}
-
-/// Numbers equal rows by line.
-pub fn list_row_ids(rows: &[PaymentRow]) -> Vec<RowId> {
-    let mut counts = HashMap::<RowId, u32>::with_capacity(rows.len());
-    let build_id = |row: &PaymentRow| {
-        let group_id = RowId::from(&row.payment);
-        let count = counts.entry(group_id).or_default();
-        *count += 1;
-        RowId { occurrence: *count - 1, ..group_id }
-    };
-    rows.iter().map(build_id).collect()
-}
-
-/// Why every row of a group of equal rows is `unknown`, and is not retried.
+/// Why every row of a group of equal rows is `unknown`.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Uncertainty {
     /// A marker has closed one of them, and its correction may have settled.
     Replaced,
-    Ambiguous {
-        settled_count: usize,
-    },
+    /// The batch has a payment for them that may be another label's.
+    Ambiguous { settled_count: usize },
+    /// Their payments are exactly the batch's, so paying the remaining ones decides every label.
+    Unpaired { settled_count: usize },
+    /// The journal has a payment with another label than its row's, and this run has not read the ledger's labels.
+    Unverified,
 }
 
 impl Uncertainty {
-    pub fn get_reason(self) -> &'static str {
-        if self == Self::Replaced { REPLACED_REASON } else { "ambiguous" }
+    pub fn allows_payment(self) -> bool {
+        matches!(self, Self::Unpaired { .. })
+    }
+
+    pub fn get_reason(self) -> Option<&'static str> {
+        match self {
+            Self::Replaced => Some(REPLACED_REASON),
+            Self::Ambiguous { .. } | Self::Unpaired { .. } => Some("ambiguous"),
+            Self::Unverified => None,
+        }
     }
 
     pub fn describe_group(self, RowId { from, to, amount, .. }: RowId) -> String {
@@ -56,91 +47,186 @@ impl Uncertainty {
                  of the file. If this is the latest, the row was replaced earlier, and only a new batch can pay it"
             ),
             Self::Ambiguous { settled_count } => format!(
-                "{settled_count} of the batch's equal rows settled, and this journal cannot pair them with the file's \
-                 labels: {fields}. Run the latest version of the file with the journal and the labels that paid them"
+                "{settled_count} of the batch's equal rows settled, and the batch has other labels or more of them than \
+                 the file: {fields}. Run the latest version of the file, with the labels that it first had"
             ),
+            Self::Unpaired { settled_count } => format!(
+                "{settled_count} of the batch's equal rows settled, and the ledger does not record their labels: \
+                 {fields}. --retry-rejected pays the others"
+            ),
+            Self::Unverified => format!("the labels of these rows were not read: {fields}. Run the same command again"),
         }
     }
 }
 
+#[derive(Default)]
 pub struct Pairing {
-    /// The index of each row's current attempt.
-    pub matches: Vec<Option<usize>>,
+    /// In the order of the file.
+    pub rows: Vec<RowId>,
     /// By [`RowId::get_group_id`].
     pub uncertain_groups: BTreeMap<RowId, Uncertainty>,
+    /// The ids of the groups in which another numbering could exchange labels.
+    pub unpaired_groups: HashSet<RowId>,
+    /// The indexes of the rows whose label the ledger must record before a row of their group is signed.
+    pub unmarked_indexes: Vec<usize>,
 }
 
-/// `ids` is the result of [`list_row_ids`] for `rows`.
-pub fn pair_rows(rows: &[PaymentRow], ids: &[RowId], attempts: &[Attempt], other: &OtherVersions) -> Result<Pairing> {
-    let (mut matches, mut uncertain_groups) = (match_attempts(ids, attempts)?, BTreeMap::new());
-    let is_closed = |index: &usize| other.closed_indexes.contains(index);
-    let removed = list_removed_attempts(ids, attempts)?.into_iter().filter(|index| !is_closed(index));
-    let reduced_groups: HashSet<_> = removed.map(|index| attempts[index].get_row().get_group_id()).collect();
-    let mut groups = HashMap::<_, Vec<_>>::with_capacity(rows.len());
-    ids.iter().enumerate().for_each(|(index, id)| groups.entry(id.get_group_id()).or_default().push(index));
-    for (group_id, indexes) in groups {
-        let unpaired = pair_by_label(rows, &indexes, attempts, &mut matches);
-        let get_label = |index: usize| &rows[index].payment.reference;
-        // Distinguishes unpaid, pending and settled rows.
-        let get_state = |index: usize| {
-            let attempt = matches[index].map(|index| &attempts[index]).filter(|attempt| attempt.may_have_settled())?;
-            Some(attempt.resolution.as_ref().map(discriminant))
-        };
-        let is_interchangeable = if reduced_groups.contains(&group_id) {
-            // The edit may have removed a paid row instead of the unpaid one.
-            indexes.iter().all(|&index| get_label(index).is_empty())
-        } else {
-            indexes.iter().all(|&index| get_label(index) == get_label(indexes[0]))
-                || indexes.iter().all(|&index| get_state(index) == get_state(indexes[0]))
-        };
-        let attempt_indexes = indexes.iter().filter_map(|&index| matches[index]);
-        let other_count = other.settled_counts.get(&group_id).copied().unwrap_or(0);
-        if attempt_indexes.clone().any(|index| is_closed(&index)) {
-            uncertain_groups.insert(group_id, Uncertainty::Replaced);
-        } else if other_count > 0
-            || (!is_interchangeable && unpaired.iter().any(|&index| attempts[index].may_have_settled()))
-        {
-            let settled_count = other_count + attempt_indexes.filter(|&index| attempts[index].is_settled()).count();
-            uncertain_groups.insert(group_id, Uncertainty::Ambiguous { settled_count });
+/// What the journal and the ledger have for one occurrence.
+#[derive(Default, Clone, Copy)]
+struct Occurrence<'a> {
+    attempt: Option<&'a Attempt>,
+    /// The `deadline_ms` of its label marker.
+    label_deadline_ms: Option<u64>,
+    is_settled: bool,
+    is_closed: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Numbering {
+    /// Each row has the occurrence of its label, or is new.
+    ByLabel,
+    /// No label marker matches a row.
+    ByLine,
+    /// Label markers match only some rows, and the others may have been relabelled or replaced.
+    Partial,
+}
+
+/// The rows of a file with the same three fields, and the batch's occurrences of them.
+#[derive(Default)]
+struct Group<'a> {
+    row_indexes: Vec<usize>,
+    labels: Vec<&'a str>,
+    occurrences: BTreeMap<u32, Occurrence<'a>>,
+}
+
+pub fn pair_rows(rows: &[PaymentRow], journal: &Journal, other: &OtherVersions) -> Pairing {
+    let mut pairing =
+        Pairing { rows: rows.iter().map(|row| RowId::from(&row.payment)).collect(), ..Pairing::default() };
+    for (group_id, group) in collect_groups(rows, journal, other) {
+        let (numbers, numbering) = group.number_rows(journal.get_batch_id().unwrap_or_default());
+        let is_paired = numbering == Numbering::ByLabel;
+        let needs_markers = is_paired && (group.has_markers() || !group.has_one_label());
+        for (&index, number) in group.row_indexes.iter().zip(&numbers) {
+            pairing.rows[index].occurrence = *number;
+            if needs_markers && group.get_occurrence(*number).label_deadline_ms.is_none() {
+                pairing.unmarked_indexes.push(index);
+            }
+        }
+        if !is_paired && (!group.has_one_label() || !group.list_omitted(&numbers).is_empty()) {
+            pairing.unpaired_groups.insert(group_id);
+        }
+        if let Some(uncertainty) = group.find_uncertainty(&numbers, numbering, other.group_ids.contains(&group_id)) {
+            pairing.uncertain_groups.insert(group_id, uncertainty);
         }
     }
-    Ok(Pairing { matches, uncertain_groups })
+    pairing.unmarked_indexes.sort_unstable();
+    pairing
 }
 
-/// Permutes the `matches` of the equal rows at `indexes`. Returns the attempts that it paired without their own labels.
-fn pair_by_label(
-    rows: &[PaymentRow],
-    indexes: &[usize],
-    attempts: &[Attempt],
-    matches: &mut [Option<usize>],
-) -> Vec<usize> {
-    let has_own_label = |&index: &usize| {
-        let label = compute_label_digest(&rows[index].payment.reference);
-        matches[index].is_none_or(|attempt_index| attempts[attempt_index].label == Some(label))
-    };
-    // Rows with one label keep the order of their occurrences, as in a copy without the journal.
-    if indexes.iter().all(has_own_label) {
-        return Vec::new();
+fn collect_groups<'a>(
+    rows: &'a [PaymentRow],
+    journal: &'a Journal,
+    other: &OtherVersions,
+) -> HashMap<RowId, Group<'a>> {
+    let mut groups = HashMap::<_, Group>::with_capacity(rows.len());
+    for (index, PaymentRow { payment, .. }) in rows.iter().enumerate() {
+        let group = groups.entry(RowId::from(payment)).or_default();
+        group.row_indexes.push(index);
+        group.labels.push(&payment.reference);
     }
-    let mut rows_by_label = HashMap::<_, Vec<_>>::new();
-    for &index in indexes.iter().rev() {
-        rows_by_label.entry(compute_label_digest(&rows[index].payment.reference)).or_default().push(index);
+    let (attempts, markers) = (map_current_attempts(journal.get_attempts()), journal.get_label_markers());
+    for row in attempts.keys().chain(markers.keys()).chain(other.are_settled.keys()) {
+        let Some(group) = groups.get_mut(&row.get_group_id()) else { continue };
+        let attempt = attempts.get(row).map(|&index| &journal.get_attempts()[index]);
+        let occurrence = Occurrence {
+            attempt,
+            label_deadline_ms: markers.get(row).copied(),
+            is_settled: attempt.is_some_and(Attempt::is_settled) || other.are_settled.get(row) == Some(&true),
+            is_closed: attempts.get(row).is_some_and(|index| other.closed_indexes.contains(index)),
+        };
+        group.occurrences.insert(row.occurrence, occurrence);
     }
-    let mut unpaired = Vec::from_iter(indexes.iter().filter_map(|&index| matches[index].take()));
-    for may_have_settled in [true, false] {
-        unpaired.retain(|&attempt_index| {
-            let attempt = &attempts[attempt_index];
-            let label = attempt.label.filter(|_| attempt.may_have_settled() == may_have_settled);
-            let index = label.and_then(|label| rows_by_label.get_mut(&label)?.pop());
-            index.inspect(|&index| matches[index] = Some(attempt_index)).is_none()
-        });
+    groups
+}
+
+impl Group<'_> {
+    fn has_markers(&self) -> bool {
+        self.occurrences.values().any(|occurrence| occurrence.label_deadline_ms.is_some())
     }
-    let mut remaining = unpaired.clone();
-    remaining.retain(|&attempt_index| {
-        let index = attempts[attempt_index].earlier_label.and_then(|label| rows_by_label.get_mut(&label)?.pop());
-        index.inspect(|&index| matches[index] = Some(attempt_index)).is_none()
-    });
-    let mut remaining = remaining.into_iter();
-    indexes.iter().for_each(|&index| matches[index] = matches[index].or_else(|| remaining.next()));
-    unpaired
+
+    fn has_one_label(&self) -> bool {
+        self.labels.iter().all(|label| *label == self.labels[0])
+    }
+
+    fn get_occurrence(&self, number: u32) -> Occurrence<'_> {
+        self.occurrences.get(&number).copied().unwrap_or_default()
+    }
+
+    /// The occurrences that are not among `numbers`, except those that this journal has closed.
+    fn list_omitted(&self, numbers: &[u32]) -> Vec<Occurrence<'_>> {
+        let numbers = BTreeSet::from_iter(numbers);
+        let omitted = self.occurrences.iter().filter(|(number, _)| !numbers.contains(number));
+        omitted.map(|(_, other)| *other).filter(|other| !other.attempt.is_some_and(Attempt::is_replaced)).collect()
+    }
+
+    /// Returns each row's occurrence.
+    ///
+    /// A row without an occurrence is new only if every occurrence has a row. Otherwise it may have been relabelled.
+    fn number_rows(&self, batch_id: &str) -> (Vec<u32>, Numbering) {
+        let has_markers = self.has_markers();
+        let compute_key = |digest| if has_markers { compute_label_deadline(batch_id, digest) } else { digest };
+        let mut numbers_by_label = BTreeMap::<_, Vec<_>>::new();
+        for (number, occurrence) in self.occurrences.iter().rev() {
+            let label = occurrence.label_deadline_ms.or_else(|| occurrence.attempt?.label.map(compute_key));
+            numbers_by_label.entry(label).or_default().push(*number);
+        }
+        let take_number =
+            |label: &&str| numbers_by_label.get_mut(&Some(compute_key(compute_label_digest(label))))?.pop();
+        let numbers = Vec::from_iter(self.labels.iter().map(take_number));
+        let remaining = BTreeSet::from_iter(numbers_by_label.into_values().flatten());
+        let is_paired = remaining.is_empty() || !numbers.contains(&None);
+        if !is_paired && (!has_markers || numbers.iter().all(Option::is_none)) {
+            return ((0..).take(numbers.len()).collect(), Numbering::ByLine);
+        }
+        let numbering = if is_paired { Numbering::ByLabel } else { Numbering::Partial };
+        let mut free_numbers =
+            remaining.into_iter().chain((0..).filter(|number| !self.occurrences.contains_key(number)));
+        (numbers.into_iter().filter_map(|number| number.or_else(|| free_numbers.next())).collect(), numbering)
+    }
+
+    /// Whether the batch has a payment that may belong to one of the rows, or to a label that the file lacks.
+    fn is_ambiguous(&self, numbers: &[u32], numbering: Numbering) -> bool {
+        let own = Vec::from_iter(numbers.iter().map(|number| self.get_occurrence(*number)));
+        let (omitted, are_settled) = (self.list_omitted(numbers), own.iter().all(|occurrence| occurrence.is_settled));
+        // Rows with one label are interchangeable, so an omitted settlement with that label may be an unpaid row's.
+        let own_labels = BTreeSet::from_iter(own.iter().map(|occurrence| occurrence.label_deadline_ms));
+        let is_own_payment = |other: &Occurrence| other.is_settled && own_labels.contains(&other.label_deadline_ms);
+        let is_unlabelled = self.labels.iter().all(|label| label.is_empty());
+        match numbering {
+            Numbering::Partial => true,
+            Numbering::ByLine if self.has_markers() => !are_settled || !omitted.is_empty(),
+            Numbering::ByLine if !is_unlabelled => !omitted.iter().all(|other| other.is_settled && are_settled),
+            Numbering::ByLine | Numbering::ByLabel => !are_settled && omitted.iter().any(is_own_payment),
+        }
+    }
+
+    fn find_uncertainty(&self, numbers: &[u32], numbering: Numbering, is_fetched: bool) -> Option<Uncertainty> {
+        let own = Vec::from_iter(numbers.iter().map(|number| self.get_occurrence(*number)));
+        let settled_count = self.occurrences.values().filter(|occurrence| occurrence.is_settled).count();
+        let payments = Vec::from_iter(own.iter().map(|own| own.attempt.filter(|attempt| attempt.may_have_settled())));
+        // Distinguishes unpaid, pending and settled rows.
+        let states = HashSet::<_>::from_iter(payments.iter().map(|attempt| attempt.map(Attempt::is_settled)));
+        if own.iter().any(|occurrence| occurrence.is_closed) {
+            Some(Uncertainty::Replaced)
+        } else if self.is_ambiguous(numbers, numbering) {
+            Some(Uncertainty::Ambiguous { settled_count })
+        } else if numbering == Numbering::ByLabel {
+            None
+        } else if states.len() > 1 && !self.has_one_label() {
+            Some(Uncertainty::Unpaired { settled_count })
+        } else {
+            let has_other_label = payments.iter().flatten().any(|attempt| attempt.label.is_some());
+            (has_other_label && !is_fetched).then_some(Uncertainty::Unverified)
+        }
+    }
 }

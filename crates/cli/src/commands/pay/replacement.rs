@@ -1,16 +1,16 @@
 //! Closes the unpaid rows that an edit removed, so that no other copy pays one in addition to its correction (K23).
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 
 use anyhow::{Context, Result, bail, ensure};
 use qledger_client::{MARKER_FLAG, Payment, TransactionOutcome};
 use qledger_schema::ROW_MARKER_BITS;
 use qledger_types::TransactionKind;
 
-use super::attempt::{Attempt, REPLACED_REASON, Resolution};
+use super::attempt::{REPLACED_REASON, Resolution};
 use super::batch::{Order, RowId, compute_file_deadline};
 use super::journal::Entry;
-use super::matching::list_removed_attempts;
+use super::matching::{list_removed_attempts, map_current_attempts};
 use super::sender::Sender;
 use super::unique::Candidate;
 use crate::sending::SenderKeys;
@@ -19,10 +19,10 @@ impl Sender {
     /// Each iteration decides one generation of every removed row. Fails if one has settled, or was replaced by a
     /// file other than this one and its earlier versions, which have the `earlier_deadlines`.
     pub async fn close_removed_rows(&self, earlier_deadlines: &[u64]) -> Result<()> {
-        let deadline_ms = compute_file_deadline(&self.rows);
+        let deadline_ms = compute_file_deadline(&self.get_rows());
         let expected_deadlines = [earlier_deadlines, &[deadline_ms]].concat();
         loop {
-            let mut indexes = list_removed_attempts(&self.rows, self.journal.lock().get_attempts())?;
+            let mut indexes = list_removed_attempts(&self.get_rows(), self.journal.lock().get_attempts())?;
             let deadlines = self.find_marker_deadlines(&indexes).await?;
             self.record_replacements(&deadlines, &expected_deadlines)?;
             indexes.retain(|index| !deadlines.contains_key(index));
@@ -63,15 +63,12 @@ impl Sender {
 
     async fn list_successors(&self, indexes: &[usize]) -> Result<Vec<Candidate>> {
         let (unused_through, journal) = (self.get_bound().await?, self.journal.lock());
-        let orders = journal.get_attempts().iter().filter_map(Attempt::get_order);
-        let mut known_rows: HashSet<_> = orders.map(|order| order.row).chain(self.rows.iter().copied()).collect();
+        // A transaction of version 1 has no recorded occurrence.
+        let rows: HashMap<_, _> =
+            map_current_attempts(journal.get_attempts()).into_iter().map(|(row, index)| (index, row)).collect();
         let build_successor = |&index: &usize| {
             let attempt = &journal.get_attempts()[index];
-            let mut row = attempt.get_row();
-            // A transaction of version 1 has no recorded occurrence.
-            while attempt.get_order().is_none() && !known_rows.insert(row) {
-                row.occurrence += 1;
-            }
+            let row = rows.get(&index).copied().unwrap_or(attempt.get_row());
             (Order { row, generation: attempt.get_next_generation(), unused_through }, Some(index))
         };
         Ok(indexes.iter().map(build_successor).collect())

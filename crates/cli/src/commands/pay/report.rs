@@ -13,6 +13,7 @@ use super::attempt::Resolution;
 use super::batch::RowId;
 use super::input::{Payment, PaymentRow};
 use super::journal::Journal;
+use super::matching::match_attempts;
 use super::numbering::Pairing;
 use crate::output_file::{OutputFile, has_csv_header};
 use crate::table::escape_formulas;
@@ -70,7 +71,9 @@ pub fn write_results(
     options: ReportOptions,
 ) -> Result<BTreeMap<Status, usize>> {
     let (mut writer, mut counts) = (csv::Writer::from_writer(output), BTreeMap::new());
-    for (PaymentRow { line, payment }, attempt_index) in rows.iter().zip(&pairing.matches) {
+    for (PaymentRow { line, payment }, attempt_index) in
+        rows.iter().zip(match_attempts(&pairing.rows, journal.get_attempts())?)
+    {
         let uncertainty = pairing.uncertain_groups.get(&RowId::from(payment));
         let attempt = attempt_index.filter(|_| uncertainty.is_none()).map(|index| &journal.get_attempts()[index]);
         let (status, position, reason) = match attempt.and_then(|attempt| attempt.resolution.as_ref()) {
@@ -79,7 +82,7 @@ pub fn write_results(
                 (Status::Rejected, Some((*height, *index)), Some(reason.as_str()))
             }
             // Another copy may have paid a row that this one has not sent, or whose transaction has expired.
-            _ => (Status::Unknown, None, uncertainty.map(|uncertainty| uncertainty.get_reason())),
+            _ => (Status::Unknown, None, uncertainty.and_then(|uncertainty| uncertainty.get_reason())),
         };
         *counts.entry(status).or_default() += 1;
         // The ids of an unpaid attempt say nothing about a row whose status is unknown.

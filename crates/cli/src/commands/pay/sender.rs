@@ -1,5 +1,6 @@
 //! The state of one run.
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -16,7 +17,7 @@ use super::input::PaymentRow;
 use super::journal::{Entry, Journal};
 use super::location::SenderRecord;
 use super::matching::match_attempts;
-use super::numbering::{Pairing, list_row_ids, pair_rows};
+use super::numbering::{Pairing, pair_rows};
 use super::other_versions::OtherVersions;
 use crate::output::{print_line, print_progress};
 
@@ -30,8 +31,8 @@ pub struct Sender {
     pub arguments: Arguments,
     pub batch_id: String,
     pub payment_rows: Vec<PaymentRow>,
-    /// The ids of `payment_rows`. Only [`Self::pair_rows`] says which of several equal rows has which.
-    pub rows: Vec<RowId>,
+    /// The ids of `payment_rows`, as of the latest [`Self::renumber_rows`].
+    rows: Mutex<Arc<[RowId]>>,
     /// The result of the latest [`Self::fetch_other_versions`].
     pub other_versions: Mutex<OtherVersions>,
     pub journal: Mutex<Journal>,
@@ -51,7 +52,7 @@ impl Sender {
         payment_rows: Vec<PaymentRow>,
         journal: Journal,
     ) -> Self {
-        let rows = list_row_ids(&payment_rows);
+        let rows = Mutex::new(pair_rows(&payment_rows, &journal, &OtherVersions::default()).rows.into());
         let (other_versions, bound, concurrent_registration, stop_reason) = Default::default();
         let journal = journal.into();
         Self {
@@ -68,8 +69,19 @@ impl Sender {
         }
     }
 
-    pub fn pair_rows(&self) -> Result<Pairing> {
-        pair_rows(&self.payment_rows, &self.rows, self.journal.lock().get_attempts(), &self.other_versions.lock())
+    pub fn pair_rows(&self) -> Pairing {
+        pair_rows(&self.payment_rows, &self.journal.lock(), &self.other_versions.lock())
+    }
+
+    pub fn get_rows(&self) -> Arc<[RowId]> {
+        Arc::clone(&self.rows.lock())
+    }
+
+    /// Returns whether the file has other ids than before, and not only another order of them.
+    pub fn renumber_rows(&self) -> bool {
+        let rows: Arc<[_]> = self.pair_rows().rows.into();
+        let earlier_rows = std::mem::replace(&mut *self.rows.lock(), Arc::clone(&rows));
+        rows != earlier_rows && BTreeSet::from_iter(rows.iter()) != BTreeSet::from_iter(earlier_rows.iter())
     }
 
     /// The batch's bound (K16), from `--created-at` and `--unused-through`. Fails under rule version 1.
@@ -140,23 +152,21 @@ impl Sender {
 
     /// The index of each row's current attempt.
     pub fn match_rows(&self) -> Result<Vec<Option<usize>>> {
-        match_attempts(&self.rows, self.journal.lock().get_attempts())
+        match_attempts(&self.get_rows(), self.journal.lock().get_attempts())
     }
 
     pub fn build_sender_record(&self) -> Result<SenderRecord> {
         let state_directory = self.client.get_state_directory().context("the client has no state directory")?;
-        Ok(SenderRecord::new(state_directory, &self.batch_id, &self.rows))
+        Ok(SenderRecord::new(state_directory, &self.batch_id, &self.get_rows()))
     }
 
     /// Records on this machine that the file is a version of the batch. The journal must hold all its rows.
     pub fn save_file_version(&self) -> Result<()> {
         self.build_sender_record()?.save_senders()?;
-        if self.journal.lock().get_attempts().iter().any(|attempt| attempt.resolution.is_some()) {
-            self.save_labels(|_, _| false)?;
-        }
-        let deadline_ms = compute_file_deadline(&self.rows);
+        self.save_labels()?;
+        let deadline_ms = compute_file_deadline(&self.get_rows());
         if !self.journal.lock().has_file_version(deadline_ms) {
-            let added_rows = self.journal.lock().list_unversioned_rows(&self.rows);
+            let added_rows = self.journal.lock().list_unversioned_rows(&self.get_rows());
             if !added_rows.is_empty() {
                 self.append_entry(Entry::VersionedRows(added_rows))?;
             }

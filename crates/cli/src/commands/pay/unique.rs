@@ -1,16 +1,19 @@
 //! Pays rows as unique payments, so that the ledger prevents a second payment from any copy of the file.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::{Arc, OnceLock};
 
-use anyhow::{Result, anyhow, bail};
+use anyhow::{Result, anyhow, bail, ensure};
 use qledger_client::{CheckOptions, Payment, TransactionOutcome};
 use qledger_types::Height;
 
 use super::attempt::Attempt;
 use super::batch::{MAX_GENERATIONS, Order, RowId, build_alias_search};
 use super::journal::Entry;
+use super::labels::UNVERIFIED_LABEL;
 use super::matching::list_removed_attempts;
+use super::numbering::Uncertainty;
+use super::other_versions::RENUMBERED_MESSAGE;
 use super::sender::{CHUNK_SIZE, MAX_CONCURRENT_CHUNKS, Sender};
 use crate::sending::{SenderKeys, mark_unknown};
 
@@ -40,16 +43,16 @@ impl Sender {
         } else {
             0
         };
-        let mut unmarked_senders = BTreeSet::from_iter(self.rows.iter().map(|row| row.from));
+        let mut unmarked_senders = BTreeSet::from_iter(self.get_rows().iter().map(|row| row.from));
         unmarked_senders.extend(registration.get_senders());
         unmarked_senders.retain(|from| !self.journal.lock().has_marker(*from));
         let markers = mark_unknown(self.find_missing_markers(&registration, &unmarked_senders, bound).await)?;
         let has_marker = is_registered || markers.len() < unmarked_senders.len();
         let is_known_batch = has_marker || stored.is_some();
         let purpose = if is_known_batch { LookupPurpose::SignKnownBatch } else { LookupPurpose::SignNewBatch };
-        let candidates = mark_unknown(self.find_new_orders(purpose).await)?;
+        let candidates = mark_unknown(self.find_paired_orders(purpose).await)?;
         self.print_earlier_count();
-        let candidates = mark_unknown(self.select_payable(candidates, start_height).await)?;
+        let candidates = mark_unknown(self.select_payable(candidates, start_height))?;
         if !is_known_batch {
             mark_unknown(self.build_sender_record()?.check_senders())?;
         }
@@ -79,6 +82,9 @@ impl Sender {
                 None => self.close_removed_rows(&[]).await?,
             }
         }
+        if stored.is_some() && self.needs_new_label_marker()? {
+            self.check_previous_version(&registration).await?;
+        }
         // The journal must hold every row before the registration, which allows later runs to add rows.
         self.append_orders(&candidates)?;
         if stored.is_none() {
@@ -86,14 +92,17 @@ impl Sender {
         }
         self.send_markers(&registration, unmarked_senders, &markers, &keys).await?;
         self.save_file_version()?;
-        self.label_pending_orders(&keys).await?;
+        self.send_label_markers(&keys).await?;
+        let uncertain_groups = self.pair_rows().uncertain_groups;
         loop {
             let is_cancel = |&(index, _): &(usize, Order)| {
                 let is_cancel_pending = self.journal.lock().get_attempts()[index].is_cancel_pending;
                 self.arguments.cancel || (is_cancel_pending && !self.arguments.retry_rejected)
             };
-            let (cancels, payments): (Vec<_>, Vec<_>) =
+            let (cancels, mut payments): (Vec<_>, Vec<_>) =
                 self.list_unresolved(Attempt::get_order).into_iter().partition(is_cancel);
+            let get_uncertainty = |order: &Order| uncertain_groups.get(&order.row.get_group_id());
+            payments.retain(|(_, order)| get_uncertainty(order).is_none_or(|uncertainty| uncertainty.allows_payment()));
             for (orders, is_cancel) in [(&cancels, true), (&payments, false)] {
                 let send_chunk = |sender: Arc<Self>, chunk| sender.decide_orders(Arc::clone(&keys), chunk, is_cancel);
                 self.run_chunks("sent", orders, MAX_CONCURRENT_CHUNKS, &self.stop_reason, send_chunk).await?;
@@ -103,9 +112,9 @@ impl Sender {
             }
             // A cancel that returned an earlier result has not stopped the generation after that result.
             let rows = BTreeSet::from_iter(cancels.iter().map(|(_, order)| order.row));
-            let mut candidates = self.find_new_orders(LookupPurpose::SignKnownBatch).await?;
+            let mut candidates = self.find_paired_orders(LookupPurpose::SignKnownBatch).await?;
             candidates.retain(|(order, _)| rows.contains(&order.row));
-            self.append_orders(&self.select_payable(candidates, start_height).await?)?;
+            self.append_orders(&self.select_payable(candidates, start_height)?)?;
         }
     }
 
@@ -124,13 +133,13 @@ impl Sender {
         if self.has_added_row(rejected_rows.into_iter()) {
             self.find_next_version(&self.build_registration().0, LookupPurpose::Report).await?;
         }
-        self.fetch_other_versions().await?;
-        self.save_labels(|_, _| false)
+        ensure!(!self.fetch_other_versions().await?, RENUMBERED_MESSAGE);
+        self.save_labels()
     }
 
     /// Whether an earlier release may have added a row of this file, which the ledger then has no version for.
     pub fn has_unrecorded_version(&self) -> bool {
-        !self.journal.lock().list_unversioned_rows(&self.rows).is_empty()
+        !self.journal.lock().list_unversioned_rows(&self.get_rows()).is_empty()
     }
 
     /// Whether the first file lacks one of `rows`. If an earlier release added that row, a correction has not closed it.
@@ -142,9 +151,9 @@ impl Sender {
 
     /// Fails if a row that the file no longer has may be the paid one of several equal rows.
     fn check_removed_rows(&self) -> Result<()> {
-        let uncertain_groups = self.pair_rows()?.uncertain_groups;
+        let uncertain_groups = self.pair_rows().uncertain_groups;
         let journal = self.journal.lock();
-        for index in list_removed_attempts(&self.rows, journal.get_attempts())? {
+        for index in list_removed_attempts(&self.get_rows(), journal.get_attempts())? {
             let group_id = journal.get_attempts()[index].get_row().get_group_id();
             if let Some(uncertainty) = uncertain_groups.get(&group_id) {
                 bail!(
@@ -158,13 +167,22 @@ impl Sender {
 
     fn append_orders(&self, candidates: &[Candidate]) -> Result<()> {
         let mut chunks = candidates.chunks(CHUNK_SIZE * MAX_CONCURRENT_CHUNKS);
-        let build_entry = if self.arguments.cancel { Entry::CancelsOrdered } else { Entry::Ordered };
-        chunks.try_for_each(|chunk| self.append_entry(build_entry(chunk.to_vec())).map(drop))
+        let labels = HashMap::<_, _>::from_iter(self.list_certain_labels());
+        chunks.try_for_each(|chunk| {
+            let orders = chunk.iter().map(|&(order, index)| (order, index, labels.get(&order.row).copied())).collect();
+            self.append_entry(Entry::Labelled { orders, is_cancel: self.arguments.cancel }).map(drop)
+        })
+    }
+
+    /// Whether a row that the journal lacks needs a label marker.
+    fn needs_new_label_marker(&self) -> Result<bool> {
+        let matches = self.match_rows()?;
+        Ok(self.pair_rows().unmarked_indexes.into_iter().any(|index| matches[index].is_none()))
     }
 
     /// The next order of each row that is not paid or pending. Another copy may have sent it, also for a rejected row.
     fn list_candidates(&self, unused_through: Option<Height>) -> Result<Vec<Candidate>> {
-        let rows = Vec::from_iter(self.rows.iter().copied().zip(self.match_rows()?));
+        let rows = Vec::from_iter(self.get_rows().iter().copied().zip(self.match_rows()?));
         let journal = self.journal.lock();
         let build_candidate = |(row, index): (_, Option<usize>)| {
             let attempt = index.map(|index| &journal.get_attempts()[index]);
@@ -173,6 +191,16 @@ impl Sender {
             (!attempt.is_some_and(Attempt::may_have_settled)).then_some((order, index))
         };
         Ok(rows.into_iter().filter_map(build_candidate).collect())
+    }
+
+    /// Repeats [`Self::find_new_orders`] until the ledger's labels confirm the ids of the rows.
+    async fn find_paired_orders(self: &Arc<Self>, purpose: LookupPurpose) -> Result<Vec<Candidate>> {
+        loop {
+            let candidates = self.find_new_orders(purpose).await?;
+            if !self.fetch_other_versions().await? {
+                return Ok(candidates);
+            }
+        }
     }
 
     /// Journals the results that the ledger already has, and returns the next order of each unpaid row.
@@ -194,8 +222,8 @@ impl Sender {
     }
 
     /// Omits the rejected rows unless they are to be retried or cancelled, and those that a marker has closed.
-    /// A row of an uncertain group can be cancelled, but not retried.
-    async fn select_payable(&self, mut candidates: Vec<Candidate>, start_height: Height) -> Result<Vec<Candidate>> {
+    /// A row of an ambiguous group can be cancelled, but not retried or added.
+    fn select_payable(&self, mut candidates: Vec<Candidate>, start_height: Height) -> Result<Vec<Candidate>> {
         candidates.retain(|(_, index)| {
             let journal = self.journal.lock();
             self.needs_attempt(index.map(|index| &journal.get_attempts()[index]), start_height)
@@ -203,11 +231,16 @@ impl Sender {
         if candidates.is_empty() {
             return Ok(candidates);
         }
-        self.fetch_other_versions().await?;
-        let has_retry = candidates.iter().any(|(_, index)| index.is_some());
-        let uncertain_groups = if has_retry { self.pair_rows()?.uncertain_groups } else { Default::default() };
+        let uncertain_groups = self.pair_rows().uncertain_groups;
+        for (order, _) in candidates.iter().filter(|(_, index)| index.is_none() && !self.arguments.cancel) {
+            if let Some(uncertainty @ Uncertainty::Ambiguous { .. }) = uncertain_groups.get(&order.row.get_group_id()) {
+                bail!("nothing was sent: {}", uncertainty.describe_group(order.row));
+            }
+        }
         candidates.retain(|(order, index)| {
-            let is_allowed = self.arguments.cancel || !uncertain_groups.contains_key(&order.row.get_group_id());
+            let uncertainty = uncertain_groups.get(&order.row.get_group_id());
+            let is_allowed =
+                self.arguments.cancel || uncertainty.is_none_or(|uncertainty| uncertainty.allows_payment());
             index.is_none_or(|index| is_allowed && !self.other_versions.lock().closed_indexes.contains(&index))
         });
         if let Some((order, _)) = candidates.iter().find(|(order, _)| order.generation >= MAX_GENERATIONS - 1) {
@@ -267,7 +300,8 @@ impl Sender {
         let (found, outcomes): (Vec<_>, Vec<_>) = (found.into_iter())
             .map(|((order, index), outcome)| ((self.find_generation(order, &outcome), index), outcome))
             .unzip();
-        let first_index = self.append_entry(Entry::Ordered(found.clone()))?;
+        let orders = found.iter().map(|&(order, index)| (order, index, Some(UNVERIFIED_LABEL))).collect();
+        let first_index = self.append_entry(Entry::Labelled { orders, is_cancel: false })?;
         let outcomes = Vec::from_iter((first_index..).zip(outcomes));
         let successors = (found.iter().zip(&outcomes).filter(|(_, (_, outcome))| !outcome.is_settled()))
             .map(|((order, _), (index, _))| (Order { generation: order.generation + 1, ..*order }, Some(*index)))

@@ -22,7 +22,8 @@ impl Sender {
         let senders = registration.get_senders().iter().copied().collect();
         self.find_missing_markers(&registration, &senders, unused_through).await?;
         let is_version_1 = |index: usize| self.journal.lock().get_attempts()[index].get_order().is_none();
-        let rows = self.rows.iter().zip(matches).filter(|(_, index)| index.is_some_and(is_version_1));
+        let rows = self.get_rows();
+        let rows = rows.iter().zip(matches).filter(|(_, index)| index.is_some_and(is_version_1));
         let orders = Vec::from_iter(rows.map(|(&row, _)| Order { row, generation: 0, unused_through }));
         let payments = Vec::from_iter(orders.iter().map(|order| order.build_payment(&self.batch_id)));
         let find_alias = build_alias_search(&orders, &self.batch_id, true);
