@@ -11,3 +11,5 @@ A model tester found them in the fixes of bugs 108, 115 and 830.
 **Test.** `test_bug_863_*` in `crates/cli/tests/operations/pay_copies.rs` and `testing/regressions`.
 
 **Cost** (counted). One more statement entry for such a sender.
+
+Under rule version 2 that repeat still exited with 3, because the clients refused the order before its lookup. Both now look it up first, and return a proved result.

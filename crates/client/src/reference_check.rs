@@ -139,21 +139,30 @@ impl Client {
             return Ok(checked);
         }
         self.resolve_bounds(valid).await?;
-        let masked_freezes =
-            Vec::from_iter(payments.iter().filter(|payment| matches!(payment.action, Action::MaskedFreeze { .. })));
+        let masked_freezes = Vec::from_iter(
+            payments.iter().copied().filter(|payment| matches!(payment.action, Action::MaskedFreeze { .. })),
+        );
         if !masked_freezes.is_empty()
             && let Err(error) = Box::pin(self.require_freeze_mask()).await
         {
             if error.is_fatal() {
                 return Err(error);
             }
-            checked.record_error(masked_freezes, &error);
+            // An earlier release may have signed such an order with both flags.
+            for chunk in masked_freezes.chunks(MAX_PAYMENT_LOOKUPS) {
+                match Box::pin(self.search_history(chunk, self.get_verified_height(), None, Purpose::Reporting)).await {
+                    Ok(search) => checked.receipts.extend(search.receipts),
+                    Err(error) if error.is_fatal() => return Err(error),
+                    Err(_) => {}
+                }
+            }
+            checked.record_error(&masked_freezes, &error);
         }
         let window = self.get_window()?;
         let is_sufficient = |bound| window.covers_height(bound) && bound >= min_unused_through;
         let (covered, mut uncovered): (Vec<_>, Vec<_>) = payments
             .iter_mut()
-            .filter(|payment| !checked.errors.contains_key(&payment.id))
+            .filter(|payment| checked.lacks_result(payment) && !checked.errors.contains_key(&payment.id))
             .partition(|payment| payment.unused_through.is_some_and(is_sufficient));
         if always_looks_up {
             for chunk in covered.chunks(MAX_PAYMENT_LOOKUPS) {

@@ -45,22 +45,28 @@ class ReferenceChecker:
             for height in set(heights)
         }
         return [
-            Order(order.id, order.action, order.deadline_ms, height, lifetimes[height] or 0)
+            Order(*order[:3], height, 0 if self._lacks_freeze_mask(order) else lifetimes[height] or 0)
             for order, height in zip(orders, heights, strict=True)
         ]
 
     def require_freeze_mask(self, orders: Sequence[Order]) -> Steps[None]:
-        """Fail for a freeze of one direction below rule version 3 (W10). The cached head may precede the upgrade."""
-        if self.index.session.chain.get_rule_version() >= 3 or not any(
-            item.action.is_masked_freeze() for item in orders
-        ):
+        """Fail for a freeze of one direction below rule version 3, unless it has a result (W10)."""
+        freezes = [order for order in orders if self._lacks_freeze_mask(order)]
+        if freezes:
+            # The cached head may precede the upgrade.
+            yield from self.window.refresh_head(is_forced=True)
+        if not freezes or not self._lacks_freeze_mask(freezes[0]):
             return
-        yield from self.window.refresh_head(is_forced=True)
-        if self.index.session.chain.get_rule_version() < 3:
+        freezes = yield from self.resolve_heights(freezes)
+        report = yield from self.find_results(freezes)
+        if any(order.id not in report.results for order in freezes):
             raise ValueError(
                 "Freeze with debits or credits None needs rule version 3: under rule version 2 a freeze sets both "
                 "directions, and so could undo a concurrent one; expected True or False"
             )
+
+    def _lacks_freeze_mask(self, order: Order) -> bool:
+        return order.action.is_masked_freeze() and self.index.session.chain.get_rule_version() < 3
 
     def find_results(self, orders: Sequence[Order], *, is_group: bool = False) -> Steps[LookupReport]:
         """Require every node's denial, and fail each order that a body of version 1 may still pay (K26)."""

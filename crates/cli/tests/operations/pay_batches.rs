@@ -46,11 +46,7 @@ fn copy_pays_nothing_twice_and_a_changed_file_is_refused() {
     workspace.assert_failure(&move_to_new_machine(&workspace, &ROWS.replace(",10\n", ",11\n"), 42), 3, "already used");
     workspace.assert_received(2, 20);
     workspace.assert_received(100, 20);
-    assert_eq!(
-        workspace.run_for_json("balance 1")["entry_count"],
-        5,
-        "two rows, their label markers, and the marker"
-    );
+    assert_eq!(workspace.run_for_json("balance 1")["entry_count"], 5, "two rows, their label markers, and the marker");
 }
 
 #[test]
