@@ -23,6 +23,7 @@ The options were decided by counterexample:
 | **A marker for each occurrence, from a run that creates it or has its label** | Chosen |
 
 **Tests.** `test_bug_882_*` in `crates/cli/tests/operations/pay_copies.rs` and `testing/regressions`. `testing/regressions/test_pay_model.py` runs random histories against an oracle that reads only result files and transfers.
+Its first form found a false status in 4 of 25 seeds before the fix, and in none of 120 after it. Its present form, with more concurrent edits, passed 26 seeds.
 
 **Cost** (counted). One marker for each of several equal rows with different labels, no longer one for each retry. Two more lookups for each row that is rejected, is relabelled, or was paid by another copy. They need the history since the batch's bound.
 Equal rows that an earlier release sent have no labels: if some settle, all are `unknown` until a retry pays the others, and one cannot be removed.

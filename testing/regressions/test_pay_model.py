@@ -122,7 +122,7 @@ class Batch:
         return path.stat().st_mtime_ns if path.exists() else 0
 
     def get_final_height(self) -> int:
-        return self.cluster.wait_for_json(0, f"/v1/accounts/{self.senders[0]}")["height"]
+        return int(self.cluster.wait_for_json(0, f"/v1/accounts/{self.senders[0]}")["height"])
 
     def deposit_funds(self) -> None:
         sender = self.random.choice(self.senders)
