@@ -74,7 +74,7 @@ pub struct StoredProposal {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum ProposalState {
     Undelivered,
-    /// A supermajority has compared the proposal, so it is not sent again.
+    /// Every validator has compared the proposal, so it is not sent again.
     Delivered,
     /// The node has not reached its slot, and so does not know whether its signer is the scheduled proposer.
     Future,

@@ -59,12 +59,18 @@ impl ProposalHistory {
     }
 
     pub fn get_proposal(&self, height: Height, round: Round) -> Option<&Signed<Proposal>> {
-        self.proposals.get(&(height, round)).map(|(proposal, _)| proposal)
+        self.find_known((height, round)).map(|(proposal, _)| proposal)
+    }
+
+    /// The proposal of `slot` and its key. A lost one can be older than all of `proposals`.
+    fn find_known(&self, slot: (Height, Round)) -> Option<(&Signed<Proposal>, &PublicKey)> {
+        let recent = self.proposals.get(&slot).map(|(proposal, signer)| (proposal, signer));
+        recent.or_else(|| self.store.get_lost(slot).map(|stored| (&stored.proposal, &stored.signer)))
     }
 
     /// The key that signed the known proposal with the slot and proposer of `proposal`.
     fn get_known_signer(&self, proposal: &Proposal) -> Option<PublicKey> {
-        let (known, signer) = self.proposals.get(&(proposal.height, proposal.round))?;
+        let (known, signer) = self.find_known((proposal.height, proposal.round))?;
         (known.proposer == proposal.proposer).then_some(*signer)
     }
 
@@ -335,7 +341,7 @@ impl EvidencePool {
 
     /// Compares a proposal from a non-validator with the one in memory, at the cost of at most one signature check.
     pub fn compare_known_proposal(&mut self, context: &Context, outbox: &mut Outbox, received: Signed<Proposal>) {
-        if let Some((known, signer)) = self.proposal_history.proposals.get(&(received.height, received.round))
+        if let Some((known, signer)) = self.proposal_history.find_known((received.height, received.round))
             && known.conflicts_with(&received)
             && received.is_signed_by(signer, &*context.verifier)
         {

@@ -110,7 +110,7 @@ fn proposal_from_before_a_restart_becomes_evidence() {
 }
 
 #[test]
-fn lost_proposal_is_resent_across_restarts_until_a_supermajority_has_it() {
+fn lost_proposal_is_resent_across_restarts_until_every_validator_has_it() {
     let (mut witness, proposal) = receive_proposal();
     witness.fetch_block(build_empty_block(&witness.tip, 0, 1));
     let mut witness = restart_witness(restart_witness(witness));
@@ -163,7 +163,7 @@ fn long_halt_evicts_delivered_proposals_first() {
         witness.enter_round(round);
         // In its own rounds, the witness has just proposed this block itself.
         let proposal = witness.deliver_proposal(&build_empty_block(&witness.tip, round, witness.now.unix_ms));
-        witness.deliver_message(0, Message::ProposalAck(proposal.content));
+        [0, 1, 3].into_iter().for_each(|id| witness.deliver_message(id, Message::ProposalAck(proposal.content)));
         witness.advance_time(100);
         witness.take_votes();
     }
@@ -255,4 +255,42 @@ fn test_bug_706_undelivered_proposal_is_not_evicted_by_those_of_other_proposers(
     witness.enter_round(2000);
     let stored = take_stored_proposals(&mut witness);
     assert_eq!((stored.len(), &stored[0]), (1024, &build_stored(0, 0)));
+}
+
+#[test]
+fn test_bug_914_lost_proposal_is_resent_to_a_validator_outside_its_supermajority() {
+    let (mut witness, proposal) = receive_proposal();
+    witness.fetch_block(build_empty_block(&witness.tip, 0, 1));
+    [0, 1].into_iter().for_each(|sender| witness.deliver_message(sender, Message::ProposalAck(proposal.content)));
+    assert_eq!(list_resend_receivers(&mut witness, &proposal), [3]);
+}
+
+fn build_undelivered(height: u64, round: u32) -> StoredProposal {
+    let (proposal, signer) = (sign_proposal(height, round, 3, 1), get_validator_key(3));
+    StoredProposal { proposal, signer, state: ProposalState::Undelivered }
+}
+
+#[test]
+fn test_bug_914_lost_proposal_is_compared_after_it_has_left_the_recent_slots() {
+    // The memory holds 16,384 slots, and each new one displaces the oldest.
+    let later =
+        (0..16_384).map(|round| StoredProposal { state: ProposalState::Delivered, ..build_undelivered(2, round) });
+    let mut options =
+        Options { proposals: Vec::from_iter(later.chain([build_undelivered(1, 0)])), ..Options::default() };
+    options.tip.height = 2;
+    let mut witness = Fixture::boot_validator(2, options);
+    witness.complete_recovery();
+    witness.deliver_proposal(&build_empty_block(&witness.tip, 2, witness.now.unix_ms));
+    witness.deliver_message(1, Message::LateProposal(sign_proposal(1, 0, 3, 2)));
+    assert!(matches!(witness.get_status().pending_operations[..], [Operation::Evidence(_)]));
+}
+
+#[test]
+fn test_bug_914_long_halt_evicts_no_undelivered_proposal_of_another_height() {
+    let halted = (0..1100).map(|round| build_undelivered(2, round));
+    let mut options =
+        Options { proposals: Vec::from_iter(halted.chain([build_undelivered(1, 0)])), ..Options::default() };
+    options.tip.height = 2;
+    let stored = take_stored_proposals(&mut Fixture::boot_validator(2, options));
+    assert_eq!((stored.len(), &stored[0]), (1024, &build_undelivered(1, 0)));
 }

@@ -1,10 +1,10 @@
-//! Keeps received proposals durable, and resends the lost ones until a supermajority has compared them (C21).
+//! Keeps received proposals durable, and resends the lost ones until every validator has compared them (C21).
 //!
 //! A proposal is *lost* once its round has ended, unless that round finalized its block.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use qledger_quorum::is_supermajority;
 use qledger_types::{Certificate, Height, Message, Proposal, ProposalState, Round, StoredProposal, ValidatorId};
 
 use super::MAX_PENDING_LOADS;
@@ -13,7 +13,7 @@ use crate::context::Context;
 use crate::outbox::Outbox;
 use crate::{Effect, Timer};
 
-/// Beyond this, the oldest delivered proposal is evicted, or else the oldest one of the proposer with the most.
+/// Beyond this, the oldest delivered proposal is evicted, or else one of the proposer with the most.
 const MAX_LOST_COUNT: usize = 1024;
 const RESEND_INTERVAL_MS: u64 = 1000;
 
@@ -50,10 +50,24 @@ fn list_stored(entries: &BTreeMap<Slot, Entry>) -> Vec<StoredProposal> {
     entries.values().map(|entry| entry.stored.clone()).collect()
 }
 
+/// The lowest of the most frequent `values`.
+fn find_most_frequent<T: Ord>(values: impl Iterator<Item = T>) -> Option<T> {
+    let mut counts = BTreeMap::<T, usize>::new();
+    for value in values {
+        let count = counts.entry(value).or_default();
+        *count = count.saturating_add(1);
+    }
+    counts.into_iter().min_by_key(|(_, count)| Reverse(*count)).map(|(value, _)| value)
+}
+
 impl ProposalStore {
     pub fn insert_proposal(&mut self, stored: StoredProposal) {
         let slot = (stored.proposal.height, stored.proposal.round);
         self.current.insert(slot, Entry { stored, holders: BTreeSet::new(), is_finalized: false, is_new: true });
+    }
+
+    pub fn get_lost(&self, slot: Slot) -> Option<&StoredProposal> {
+        self.lost.get(&slot).map(|entry| &entry.stored)
     }
 
     pub fn record_holder(&mut self, holder: ValidatorId, proposal: &Proposal) {
@@ -104,24 +118,22 @@ impl ProposalStore {
 
     fn evict_lost_proposal(&mut self) {
         if self.lost.extract_if(.., |_, entry| entry.is_delivered()).next().is_none() {
-            let mut counts = BTreeMap::<ValidatorId, usize>::new();
-            for entry in self.lost.values() {
-                let count = counts.entry(entry.stored.proposal.proposer).or_default();
-                *count = count.saturating_add(1);
-            }
-            let proposer = counts.into_iter().max_by_key(|(_, count)| *count).map(|(proposer, _)| proposer);
-            self.lost.extract_if(.., |_, entry| Some(entry.stored.proposal.proposer) == proposer).next();
+            let proposer = find_most_frequent(self.lost.values().map(|entry| entry.stored.proposal.proposer));
+            let is_selected = |entry: &Entry| Some(entry.stored.proposal.proposer) == proposer;
+            // The rounds of a halt must not displace the proposals of other heights.
+            let selected = self.lost.values().filter(|entry| is_selected(entry));
+            let height = find_most_frequent(selected.map(|entry| entry.stored.proposal.height));
+            self.lost.extract_if(.., |slot, entry| is_selected(entry) && Some(slot.0) == height).next();
         }
     }
 
-    /// Returns whether a proposal has reached a supermajority. Two of those share an honest validator, which has then
-    /// compared both proposals of a slot. Two sets with a third of the stake each need not.
+    /// Returns whether a proposal has reached every validator. A supermajority is not enough: a validator that no longer
+    /// knows the slot's proposer acknowledges a proposal without keeping it, so only the other witness can compare it.
     fn mark_delivered(&mut self, context: &Context) -> bool {
         let (membership, mut has_changed) = (context.get_membership(), false);
         for entry in self.lost.values_mut().filter(|entry| !entry.is_delivered()) {
             entry.holders.extend(context.validator);
-            let stake = membership.sum_validator_stakes(entry.holders.iter().copied());
-            if is_supermajority(stake, membership.sum_stake()) {
+            if membership.list_active().all(|(id, _)| entry.holders.contains(&id)) {
                 (entry.stored.state, has_changed) = (ProposalState::Delivered, true);
             }
         }
