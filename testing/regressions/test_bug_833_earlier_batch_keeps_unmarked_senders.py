@@ -28,9 +28,10 @@ def test_bug_833_edited_row_of_an_unmarked_sender_is_not_paid(is_upgraded):
 def test_bug_880_row_of_an_earlier_release_is_found_after_the_upgrade():
     with Cluster("--rule-version=2") as cluster:
         cluster.start_network()
+        # Nodes refuse a batch that an earlier release begins after the upgrade, but not the rows of an older one.
+        balance, bound = cluster.get_balance(7), cluster.get_height()
         cluster.record_change("upgrade")
         cluster.wait_for_blocks(0, 3)
-        balance, bound = cluster.get_balance(7), cluster.get_height()
         reference = compute_hash(0x31, struct.pack("<I7sIIQII", 7, b"january", 17, 7, 700, 0, 0))[:16]
         cluster.run_command(f"transfer --from=17 --to=7 --amount=700 --reference={reference.hex()}")
         (cluster.directory / "rows.csv").write_text("from,to,amount\n17,7,750\n")

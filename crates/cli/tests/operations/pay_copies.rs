@@ -743,3 +743,25 @@ fn test_bug_886_run_without_an_added_row_does_not_count_as_its_version() {
     b.assert_pay("1,8,10, 3,7,700,", "", 3, "another copy of the file has added");
     workspace.assert_received(7, 0);
 }
+
+#[test]
+fn test_bug_906_copy_continues_from_a_file_that_removed_a_rejected_row() {
+    let workspace = Workspace::create();
+    let (_devnet, [a, b, _]) = (workspace.start_devnet(), create_machines(&workspace));
+    let latest_rows = format!("1,5,10, {LARGE_ROW}");
+    a.assert_pay("1,5,10,", "", 0, "1 settled;");
+    a.assert_pay(&format!("{latest_rows} 1,500,5,"), "", 1, "1 settled, 2 rejected;");
+    a.assert_pay(&latest_rows, "", 1, "1 settled, 1 rejected;");
+    b.assert_pay("1,5,10,", "", 0, "1 settled;");
+    b.assert_pay(&latest_rows, "", 1, "1 settled, 1 rejected;");
+    fund_sender(&workspace);
+    b.assert_pay(&format!("{latest_rows} 1,6,20,"), "--retry-rejected", 0, "3 settled;");
+}
+
+#[test]
+fn bound_above_the_head_is_refused_before_it_is_journaled() {
+    let workspace = Workspace::create();
+    let (_devnet, [a, ..]) = (workspace.start_devnet(), create_machines(&workspace));
+    a.assert_pay("1,5,10,", "--unused-through 99999999", 3, "expected at most the finalized height");
+    a.assert_pay("1,5,10,", "", 0, "1 settled;");
+}

@@ -137,8 +137,8 @@ impl Sender {
         Ok(())
     }
 
-    /// Whether the ledger lacks this file, and the journal has every row of the latest version. A file that only removes
-    /// rows is no version, and a copy that never had those rows must still run it.
+    /// Whether the ledger lacks this file, and the journal has every row of the latest version. An earlier release records
+    /// no removal, and a copy that never had the removed rows must still run its file.
     pub async fn can_take_version(&self, registration: &Registration) -> Result<bool> {
         let (deadlines, marker) = self.fetch_file_versions(registration, LookupPurpose::SignKnownBatch).await?;
         let has_latest_rows = deadlines.last().map_or(Ok(true), |latest| self.has_rows_of_version(*latest))?;

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use qledger_client::{Client, Payment, TransactionOutcome};
 use qledger_types::{Action, Height, Reference};
@@ -91,6 +91,11 @@ impl Sender {
             let mut payments =
                 [Payment { unused_through, created_at_ms, ..Payment::new(0, Reference::ZERO, Action::Cancel) }];
             self.client.resolve_creation_times(&mut payments).await?;
+            // The journal would keep such a bound, and no block could execute its orders.
+            if let Some(bound) = payments[0].unused_through.filter(|bound| *bound > self.client.get_verified_height()) {
+                let height = self.client.get_latest_header().await?.height;
+                ensure!(bound <= height, "--unused-through is {bound}, expected at most the finalized height {height}");
+            }
             Ok(payments[0].unused_through)
         };
         self.bound.get_or_try_init(resolve_bound).await.copied()

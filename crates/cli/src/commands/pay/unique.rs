@@ -8,7 +8,7 @@ use qledger_client::{CheckOptions, Payment, TransactionOutcome};
 use qledger_types::Height;
 
 use super::attempt::Attempt;
-use super::batch::{MAX_GENERATIONS, Order, RowId, build_alias_search};
+use super::batch::{MAX_GENERATIONS, Order, RowId, build_alias_search, compute_file_deadline};
 use super::journal::Entry;
 use super::labels::UNVERIFIED_LABEL;
 use super::matching::list_removed_attempts;
@@ -137,9 +137,15 @@ impl Sender {
         self.save_labels()
     }
 
-    /// Whether an earlier release may have added a row of this file, which the ledger then has no version for.
+    /// Whether the ledger may have no version for this file: an earlier release may have added one of its rows, or it
+    /// keeps an added row and removes another. Without that version, no other journal could continue from this file.
     pub fn has_unrecorded_version(&self) -> bool {
-        !self.journal.lock().list_unversioned_rows(&self.get_rows()).is_empty()
+        let rows = self.get_rows();
+        let (has_added_row, journal) = (self.has_added_row(rows.iter().copied()), self.journal.lock());
+        let removes_row = has_added_row
+            && !journal.has_file_version(compute_file_deadline(&rows))
+            && list_removed_attempts(&rows, journal.get_attempts()).is_ok_and(|removed| !removed.is_empty());
+        removes_row || !journal.list_unversioned_rows(&rows).is_empty()
     }
 
     /// Whether the first file lacks one of `rows`. If an earlier release added that row, a correction has not closed it.
