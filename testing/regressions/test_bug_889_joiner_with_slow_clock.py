@@ -1,11 +1,12 @@
-"""The addition of a needed validator whose clock is 6 s behind, within `clock_tolerance_ms`, must not stop finality."""
+"""A joiner or validator whose clock would slow or halt the chain is not ready, so no change may depend on it."""
+
+import time
 
 import pytest
 
 from cluster import Cluster
-from polling import wait_for_value
+from polling import poll_until, wait_for_value
 from process_faults import build_fixed_clock_environment
-from regression import check_regression, mark_known_bug
 
 JOINER = 4
 
@@ -27,7 +28,7 @@ def prepare_joiner(cluster):
         (cluster.get_node_directory(index) / "observers.txt").write_text(f"joiner {joiner_key}\n")
 
 
-@pytest.mark.parametrize("clock_offset", ["+0s", pytest.param("-6s", marks=mark_known_bug(889))])
+@pytest.mark.parametrize("clock_offset", ["+0s", "-6s", "-3s", "+6s"])
 def test_bug_889_addition_of_a_joiner_with_a_slow_clock_halts_no_chain(clock_offset):
     with Cluster(interval_ms=500) as cluster:
         cluster.start_network()
@@ -38,6 +39,28 @@ def test_bug_889_addition_of_a_joiner_with_a_slow_clock_halts_no_chain(clock_off
         cluster.stop_processes(3)
         cluster.wait_for_blocks(JOINER, 4)
         result = cluster.submit_change("membership propose add entry.json")
-        assert result.returncode == 0 or (clock_offset != "+0s" and "would halt the chain" in result.stderr)
-        with check_regression():
-            assert cluster.poll_for_blocks(0, 5, 30)
+        assert (result.returncode == 0) == (clock_offset == "+0s")
+        assert ("would halt the chain" in result.stderr) == (clock_offset != "+0s")
+        assert cluster.poll_for_blocks(0, 5, 30)
+
+
+def test_bug_889_joiner_with_a_wrong_clock_is_not_ready_after_its_start():
+    with Cluster(interval_ms=1000) as cluster:
+        cluster.start_network()
+        prepare_joiner(cluster)
+        joiner_key = cluster.run_command(f"key show nodes/{JOINER}/validator.key")
+        cluster.start_nodes(JOINER, environment=build_fixed_clock_environment("+60s"))
+        last_height = wait_for_value(lambda: cluster.get_height(JOINER)) + 6
+        while (view := cluster.wait_for_json(JOINER, "/v1/membership/readiness?min_height=0"))["height"] < last_height:
+            assert joiner_key not in [node["key"] for node in view["ready_nodes"]]
+            time.sleep(0.1)
+
+
+def test_bug_889_validator_whose_clock_delays_each_prevote_is_not_ready():
+    with Cluster(interval_ms=300) as cluster:
+        cluster.start_nodes(0, 1)
+        cluster.start_nodes(3, environment=build_fixed_clock_environment("-1.5s"))
+        cluster.wait_for_height(1, 0)
+        assert poll_until(lambda: "its clock is wrong" in str(cluster.get_status(3, "problem")), 60)
+        assert not cluster.is_ready(3)
+        assert cluster.is_ready(1)

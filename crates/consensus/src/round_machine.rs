@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use qledger_quorum::is_at_least_one_third;
 use qledger_types::{
     Certificate, Choice, ExecutionResult, Hash, ImplementationSet, LaneCut, Lock, Phase, Round, RoundCertificate,
     ValidatorId, Value,
@@ -125,6 +126,8 @@ struct RoundState {
     work_ms: u64,
     proposal_arrival_ms: Option<u64>,
     has_prevoted_on_timeout: bool,
+    /// How far the proposed block's time was from the local clock when it arrived, once C8 has withheld a prevote.
+    clock_distance_ms: Option<u64>,
     /// A wait ended although the missing prevotes could still have formed a quorum.
     has_extension_expired: bool,
     prevote_deadline_ms: Option<u64>,
@@ -194,6 +197,9 @@ impl RoundMachine {
         if self.round.has_prevoted_on_timeout || (now_ms >= self.compute_deadline_ms(1, 0) && !is_deadlocked) {
             self.timeout_ms = self.timeout_ms.saturating_add(self.get_step_ms()).min(self.timeouts.max_ms);
         }
+        if let Some(timeout_ms) = self.find_clock_timeout_ms(votes).filter(|_| !is_deadlocked) {
+            self.timeout_ms = self.timeout_ms.max(timeout_ms);
+        }
         let proposal = votes.get_proposal(votes.get_round());
         let status = proposal.map(|proposal| environment.get_block_status(&proposal.block_hash));
         let is_execution_late = status == Some(BlockStatus::Executing) && now_ms >= self.compute_deadline_ms(1, 0);
@@ -203,6 +209,21 @@ impl RoundMachine {
         self.round = RoundState { start_ms: now_ms, ..RoundState::default() };
         votes.enter_round(certificate);
         is_deadlocked
+    }
+
+    /// C15: the timeout with which C8 would have let this node prevote the failed round's block. The prevotes of a third
+    /// of the stake show that the local clock is wrong, and not the proposer's.
+    fn find_clock_timeout_ms(&self, votes: &VoteKeeper) -> Option<u64> {
+        let distance_ms = self.round.clock_distance_ms.filter(|ms| *ms <= self.timeouts.max_block_age_ms)?;
+        let (round, membership) = (votes.get_round(), votes.get_membership());
+        let block_hash = votes.get_proposal(round)?.block_hash;
+        let prevotes = votes.get_tally(round, Phase::Prevote)?.list_votes();
+        let accepting =
+            prevotes.filter(|vote| matches!(vote.choice, Choice::Value(value) if value.block_hash == block_hash));
+        let stake = membership.sum_validator_stakes(accepting.map(|vote| vote.validator));
+        let timeout_ms = distance_ms.div_ceil(PREVOTE_TIMEOUT_COUNT).saturating_add(self.get_step_ms());
+        (distance_ms > self.compute_max_block_age_ms(0) && is_at_least_one_third(stake, membership.sum_stake()))
+            .then_some(timeout_ms.min(self.timeouts.max_ms))
     }
 
     /// Call it before [`Self::enter_round`].
@@ -223,15 +244,21 @@ impl RoundMachine {
             .saturating_add(work_ms)
     }
 
-    /// The offsets of the wall clock from the monotonic clock with which C8 accepts this round's proposal of `time_ms`.
-    pub fn compute_accepted_offsets_ms(&self, time_ms: u64) -> Option<std::ops::RangeInclusive<i128>> {
+    /// The offsets of the wall clock from the monotonic clock with which C8 accepts this round's proposal of `time_ms`,
+    /// at most `max_wait_ms` after its arrival.
+    pub fn compute_accepted_offsets_ms(
+        &self,
+        time_ms: u64,
+        max_wait_ms: u64,
+    ) -> Option<std::ops::RangeInclusive<i128>> {
         let compute_offset_ms =
             |unix_ms: u64, monotonic_ms: u64| i128::from(unix_ms).saturating_sub(monotonic_ms.into());
         let is_lowest = time_ms == self.parent_time_ms.saturating_add(1);
         let earliest_ms = if is_lowest { 0 } else { time_ms.saturating_sub(MAX_CLOCK_LEAD_MS) };
         let latest_ms = time_ms.saturating_add(self.compute_max_block_age_ms(self.round.work_ms));
         let arrival_ms = self.round.proposal_arrival_ms?;
-        let deadline_ms = self.compute_deadline_ms(PREVOTE_TIMEOUT_COUNT, self.round.work_ms).max(arrival_ms);
+        let deadline_ms = self.compute_deadline_ms(PREVOTE_TIMEOUT_COUNT, self.round.work_ms);
+        let deadline_ms = deadline_ms.clamp(arrival_ms, arrival_ms.saturating_add(max_wait_ms));
         Some(compute_offset_ms(earliest_ms, deadline_ms)..=compute_offset_ms(latest_ms, arrival_ms))
     }
 
@@ -493,8 +520,12 @@ impl<E: Environment> Step<'_, E> {
         // The lowest valid time is never too far ahead, so a parent from the future does not halt the chain.
         let is_lowest = time_ms == self.machine.parent_time_ms.saturating_add(1);
         let wait_ms = time_ms.saturating_sub(unix_ms).saturating_sub(MAX_CLOCK_LEAD_MS);
-        unix_ms.saturating_sub(time_ms) <= max_age_ms
-            && (is_lowest || self.deadlines.poll_deadline(self.deadlines.now_ms.saturating_add(wait_ms)))
+        let is_accepted = unix_ms.saturating_sub(time_ms) <= max_age_ms
+            && (is_lowest || self.deadlines.poll_deadline(self.deadlines.now_ms.saturating_add(wait_ms)));
+        if !is_accepted {
+            self.machine.round.clock_distance_ms = Some(unix_ms.saturating_sub(held_ms).abs_diff(time_ms));
+        }
+        is_accepted
     }
 
     /// C10: the value of the round's prevote quorum if this node computed it, and otherwise `nil`.

@@ -33,7 +33,7 @@ pub enum VotingError {
     ExecutorOutdated,
     #[error("its executor is restarting")]
     ExecutorRestarting,
-    #[error("its clock is wrong, or proposals reach it too late: it would refuse the time of most recent blocks")]
+    #[error("its clock is wrong, or proposals reach it too late: it would refuse or delay most recent blocks")]
     WrongClock,
     #[error("it has restarted, and may sign only in a later round")]
     ClosedRound,
@@ -67,7 +67,7 @@ pub(crate) fn can_vote(replica: &Replica) -> bool {
         Some(_) => matches!(find_voting_error(replica), None | Some(VotingError::ClosedRound)),
         None => {
             replica.signer.get_status().is_some_and(|status| status.has_complete_record)
-                && !replica.clock_check.is_clock_wrong(replica.context.now)
+                && replica.clock_check.is_clock_confirmed(replica.context.now)
         }
     }
 }

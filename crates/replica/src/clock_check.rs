@@ -1,8 +1,10 @@
-//! Whether C8 would let this node prevote the blocks that the others finalize. Only reports and the admission of changes use it.
+//! Whether C8 would let this node prevote the blocks that the others finalize, without slowing the chain.
+//! Only reports and the admission of changes use it.
 
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 
+use qledger_consensus::MAX_CLOCK_LEAD_MS;
 use qledger_types::FinalizedBlock;
 
 use crate::Now;
@@ -10,6 +12,10 @@ use crate::context::Context;
 
 const MIN_SAMPLE_COUNT: usize = 4;
 const MAX_SAMPLE_COUNT: usize = 10;
+/// An observer's first block may be old, and so hide a slow clock.
+const MIN_CONFIRMING_SAMPLE_COUNT: usize = 2;
+/// The three base timeouts of C8, and one for the time from a block's prevotes until it reaches an observer.
+const OBSERVER_AGE_TIMEOUT_COUNT: u64 = 4;
 
 /// For each recent finalized block, the offsets of the wall clock from the monotonic clock with which C8 accepts it.
 /// So a step or a correction of the wall clock shows at once, also in a halt.
@@ -22,16 +28,29 @@ impl ClockCheck {
         self.0.truncate(MAX_SAMPLE_COUNT);
     }
 
+    fn count_accepted(&self, now: Now) -> usize {
+        let offset_ms = i128::from(now.unix_ms).saturating_sub(now.monotonic_ms.into());
+        self.0.iter().filter(|offsets_ms| offsets_ms.contains(&offset_ms)).count()
+    }
+
     /// A slow clock still accepts some blocks: its own, which have the lowest possible time.
     pub fn is_clock_wrong(&self, now: Now) -> bool {
-        let offset_ms = i128::from(now.unix_ms).saturating_sub(now.monotonic_ms.into());
-        let accepted_count = self.0.iter().filter(|offsets_ms| offsets_ms.contains(&offset_ms)).count();
-        self.0.len() >= MIN_SAMPLE_COUNT && accepted_count.saturating_mul(3) < self.0.len()
+        self.0.len() >= MIN_SAMPLE_COUNT && self.count_accepted(now).saturating_mul(3) < self.0.len()
+    }
+
+    /// Unlike the negation of [`Self::is_clock_wrong`], it is false without samples.
+    pub fn is_clock_confirmed(&self, now: Now) -> bool {
+        self.count_accepted(now) >= MIN_CONFIRMING_SAMPLE_COUNT && !self.is_clock_wrong(now)
     }
 }
 
+/// How long a slow clock may delay a prevote. A longer wait would delay the next block too.
+pub(crate) fn compute_max_wait_ms(context: &Context) -> u64 {
+    u64::from(context.get_membership().parameters.block_interval_ms).max(context.settings.base_timeout_ms)
+}
+
 /// The sample of an observer, which receives no proposals. `None` unless `finalized` is the newest block and was built
-/// in its last round. It allows the widest limit of C8, because the block arrives only after its finality.
+/// in its last round.
 pub(crate) fn estimate_accepted_offsets_ms(
     context: &Context,
     finalized: &FinalizedBlock,
@@ -39,14 +58,25 @@ pub(crate) fn estimate_accepted_offsets_ms(
     let header = &finalized.block.header;
     let max_height = context.peers.list_validators().map(|(_, _, peer)| peer.finalized_height).max()?;
     let offset_ms = i128::from(header.time_ms).saturating_sub(context.now.monotonic_ms.into());
-    let tolerance_ms = context.settings.clock_tolerance_ms.into();
+    let max_age_ms = context.settings.base_timeout_ms.saturating_mul(OBSERVER_AGE_TIMEOUT_COUNT);
+    let max_lead_ms = compute_max_wait_ms(context).min(max_age_ms).saturating_add(MAX_CLOCK_LEAD_MS);
     (max_height <= header.height && header.round == finalized.certificate.round)
-        .then(|| offset_ms.saturating_sub(tolerance_ms)..=offset_ms.saturating_add(tolerance_ms))
+        .then(|| offset_ms.saturating_sub(max_lead_ms.into())..=offset_ms.saturating_add(max_age_ms.into()))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn test_bug_889_clock_without_samples_is_not_confirmed() {
+        let (mut check, now) = (ClockCheck::default(), Now { unix_ms: 0, monotonic_ms: 0 });
+        for is_confirmed in [false, false, true] {
+            assert_eq!(check.is_clock_confirmed(now), is_confirmed);
+            assert!(!check.is_clock_confirmed(Now { unix_ms: 60_000, ..now }));
+            check.record_sample(-1000..=1000);
+        }
+    }
 
     #[test]
     fn test_bug_606_own_block_hides_no_slow_clock() {

@@ -25,10 +25,14 @@ impl Consensus {
     }
 
     /// A sample for the clock check, if `finalized` was built and proposed in the current round.
-    pub fn compute_accepted_offsets_ms(&self, finalized: &FinalizedBlock) -> Option<std::ops::RangeInclusive<i128>> {
+    pub fn compute_accepted_offsets_ms(
+        &self,
+        finalized: &FinalizedBlock,
+        max_wait_ms: u64,
+    ) -> Option<std::ops::RangeInclusive<i128>> {
         let header = &finalized.block.header;
         let is_fresh = header.round == self.votes.get_round() && header.round == finalized.certificate.round;
-        self.machine.compute_accepted_offsets_ms(header.time_ms).filter(|_| is_fresh)
+        self.machine.compute_accepted_offsets_ms(header.time_ms, max_wait_ms).filter(|_| is_fresh)
     }
 
     pub fn restore_conflicts(&mut self, conflicts: Vec<VoteSummary>) {

@@ -67,7 +67,9 @@ impl Replica {
         self.execution.finalize_value(outbox, height, &value);
         self.contradictions.record_executors(&self.execution);
         let offsets_ms = match context.validator {
-            Some(_) => self.consensus.compute_accepted_offsets_ms(&finalized),
+            Some(_) => {
+                self.consensus.compute_accepted_offsets_ms(&finalized, crate::clock_check::compute_max_wait_ms(context))
+            }
             None => crate::clock_check::estimate_accepted_offsets_ms(context, &finalized),
         };
         if let Some(offsets_ms) = offsets_ms {
