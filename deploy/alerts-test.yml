@@ -159,3 +159,18 @@ tests:
         exp_alerts:
           - exp_labels: { instance: filling, severity: warning }
             exp_annotations: { summary: The disk of data_dir will be full in 5.0 days. }
+  - name: exhausted inodes, and a first backfill that has stalled
+    interval: 1m
+    input_series:
+      - { series: 'qledger_disk_available_inodes_ratio{instance="exhausted"}', values: "0.5x70 0.04x70" }
+      - { series: 'qledger_disk_available_inodes_ratio{instance="free"}', values: "0.5x140" }
+      - { series: 'qledger_unfetched_blocks{instance="stalled"}', values: "900x140" }
+      - { series: 'qledger_unfetched_blocks{instance="advancing"}', values: "900-5x140" }
+      - { series: 'qledger_unfetched_blocks{instance="complete"}', values: "0x140" }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertstate="firing"}', eval_time: 65m, exp_samples: [] }
+      - expr: 'count by (alertname, instance) (ALERTS{alertstate="firing"})'
+        eval_time: 130m
+        exp_samples:
+          - { labels: '{alertname="QledgerInodesAlmostExhausted",instance="exhausted"}', value: 1 }
+          - { labels: '{alertname="QledgerBackfillStalled",instance="stalled"}', value: 1 }

@@ -97,6 +97,12 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: The disk of data_dir has {{ $value | humanizePercentage }} free. The node stops when it is full.
+      - alert: QledgerInodesAlmostExhausted
+        expr: qledger_disk_available_inodes_ratio < 0.05
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: The disk of data_dir has {{ $value | humanizePercentage }} of its inodes free. The node stops without one.
       - alert: QledgerReloadFailed
         expr: qledger_api_reload_failed == 1 or qledger_observers_reload_failed == 1
         labels: { severity: warning }
@@ -147,6 +153,13 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: The node has lost or skipped blocks, and has not fetched them for hours. Check the peers and the disk.
+      # It covers the blocks that a node has lacked since it was first live. A backfill that advances does not fire it.
+      - alert: QledgerBackfillStalled
+        expr: qledger_unfetched_blocks > 0 and qledger_unfetched_blocks >= qledger_unfetched_blocks offset 1h
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: The node needs {{ $value }} blocks that no peer supplies. Its log names the height.
       - alert: QledgerHistoryIncomplete
         expr: qledger_incomplete_blocks > 256 or qledger_unindexed_heights > 32
         for: 6h

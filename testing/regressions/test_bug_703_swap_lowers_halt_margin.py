@@ -1,10 +1,16 @@
 """A validator below the stated halt margin of 6% must not halt the chain by swapping and then falling silent."""
 
 import re
+import signal
 
 from cluster import Cluster
+from cluster_operations import prepare_rotation, wrap_tree_executor
 from polling import wait_for_value
+from process_faults import build_fixed_clock_environment
 from regression import check_regression, mark_known_bug
+
+# The stake of paged rises to 18%, so its quorum needs validator 3.
+SWAP_COMMAND = "swap --validators=3 --to=paged --operator-key=operators/3.key"
 
 
 def swap_and_stop_smallest_validator(cluster):
@@ -33,3 +39,51 @@ def test_bug_703_report_names_a_swap_that_ends_the_halt():
         match = wait_for_value(lambda: re.search(pattern, str(cluster.get_json(0, "/v1/halt").get("remedies"))))
         cluster.run_command(f"{match[2]} --operator-key=operators/{match[1]}.key", nodes=[0])
         cluster.wait_for_blocks(0, 5)
+
+
+def test_bug_703_swap_of_a_validator_with_a_wrong_clock_is_refused():
+    with Cluster() as cluster:
+        cluster.start_nodes(0, 1, 2)
+        cluster.start_nodes(3, environment=build_fixed_clock_environment("+60s"))
+        wait_for_value(lambda: "clock" in str(cluster.get_status(3, "problem")))
+        cluster.wait_for_blocks(0, 3)
+        for options in ([], ["--config=nodes/3/node.toml"]):
+            result = cluster.try_command(SWAP_COMMAND, *options)
+            assert result.returncode == 1
+            assert "validators [3] would not vote after their swap" in result.stderr
+        assert cluster.poll_for_blocks(0, 5, 25)
+
+
+def test_bug_703_swap_counts_a_validator_with_a_failed_executor_only_while_it_follows_the_chain():
+    with Cluster() as cluster:
+        wrap_tree_executor(cluster, "raise SystemExit(1)")
+        cluster.start_nodes(*cluster.indexes)
+        cluster.wait_for_height(15, *cluster.indexes)
+
+        def has_effect(verdict):
+            return verdict in cluster.try_command(SWAP_COMMAND, "--dry-run", "--allow-no-quorum").stdout
+
+        wait_for_value(lambda: has_effect("Q2 holds"))
+        cluster.signal_processes(signal.SIGSTOP, 3)
+        cluster.wait_for_blocks(0, 15)
+        assert has_effect("Q2 FAILS")
+        cluster.signal_processes(signal.SIGCONT, 3)
+        wait_for_value(lambda: has_effect("Q2 holds"))
+        cluster.run_command(SWAP_COMMAND)
+        cluster.wait_until_voting(3)
+        cluster.wait_for_blocks(0, 5)
+
+
+def test_bug_703_rotation_names_the_pause_only_if_the_quorum_needs_the_validator():
+    with Cluster() as cluster:
+        cluster.start_network()
+        wait_for_value(lambda: len(cluster.wait_for_json(1, "/v1/membership/readiness")["ready_nodes"]) == 4)
+        cluster.run_command("key generate other.key")
+        for index, is_needed in [(0, True), (3, False)]:
+            options = f"--validator-key=other.key --operator-key=operators/{index}.key --output={index}.json"
+            result = cluster.try_command(f"membership rotate {index} {options}")
+            assert (result.returncode, "finality pauses" in result.stderr) == (0, is_needed)
+        prepare_rotation(cluster, 0)
+        result = cluster.try_command("membership submit rotation.json --config=nodes/1/node.toml")
+        assert result.returncode == 0
+        assert "until validator 0 restarts with the new key" in result.stderr

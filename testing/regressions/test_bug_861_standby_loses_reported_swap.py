@@ -22,3 +22,20 @@ def test_bug_861_swap_is_confirmed_only_by_the_node_that_holds_the_signer():
         cluster.start_nodes(STANDBY)
         cluster.wait_until_voting(STANDBY)
         assert "Swapped 1 of 1" in cluster.run_command(command.format(STANDBY))
+
+
+def test_bug_861_swap_through_the_api_reaches_the_standby_that_takes_the_signer():
+    with Cluster(interval_ms=500) as cluster:
+        signer_command = configure_remote_signer(cluster, cluster.reserve_address(), PRIMARY, STANDBY)
+        cluster.start_process("signer", *signer_command)
+        cluster.start_network()
+        cluster.stop_processes("signer")
+        wait_for_value(lambda: cluster.get_status(PRIMARY, "state") != "live")
+        command = "swap --validators=0 --to=sharded --allow-no-quorum --operator-key=operators/0.key"
+        assert "Outcome unknown" in cluster.run_command(command, nodes=[PRIMARY, 1], expected_status=3)
+        cluster.stop_processes(PRIMARY)
+        cluster.start_process("signer", *signer_command)
+        cluster.start_nodes(STANDBY)
+        cluster.wait_until_voting(STANDBY)
+        assert "Swapped 1 of 1" in cluster.run_command(command, nodes=[1])
+        wait_for_value(lambda: cluster.get_status(STANDBY, "implementation") == "sharded")

@@ -1,9 +1,9 @@
 """The operators' commands and statuses name the cause of a refusal or a failure, and name it once."""
 
 from cluster import Cluster
-from cluster_operations import wrap_tree_executor
+from cluster_operations import send_trace_transfer, wrap_tree_executor
+from devnet_process import find_program
 from polling import SETUP_TIMEOUT_S, wait_for_value
-from regression import check_regression, mark_known_bug
 
 
 def test_bug_873_membership_commands_show_the_consensus_version_and_one_reason():
@@ -23,12 +23,24 @@ def test_bug_873_status_names_an_executor_that_never_starts():
         wait_for_value(lambda: "its executor has failed" in str(cluster.get_status(3, "problem")))
 
 
-@mark_known_bug(873)
 def test_bug_873_bench_follows_a_lowered_lifetime():
     with Cluster() as cluster:
         cluster.start_network()
         cluster.start_load("--rate=200 --seconds=10 --unique --threads=1 --drain-timeout=5")
         wait_for_value(lambda: cluster.get_metric(0, "finalized_transactions_total") > 0)
         cluster.record_change("membership propose rules --max-lifetime-ms=10000")
-        with check_regression():
-            assert cluster.processes["bench"].wait(SETUP_TIMEOUT_S) == 0
+        assert cluster.processes["bench"].wait(SETUP_TIMEOUT_S) == 0
+
+
+def test_bug_873_swap_to_the_registered_implementation_names_the_standing_swap():
+    with Cluster() as cluster:
+        cluster.configure_nodes({"executors.flat.path": find_program("qledger-bug-self-transfer-mint")}, 0)
+        table = cluster.run_command("swap standing --validator=0 --after-ms=500 --operator-key=operators/0.key")
+        with (cluster.get_node_directory(0) / "node.toml").open("a") as config_file:
+            config_file.write(table)
+        cluster.start_network()
+        send_trace_transfer(cluster, 1, sender=1, recipient=1, amount=5)
+        wait_for_value(lambda: cluster.get_status(0, "implementation") not in (None, "flat"))
+        result = cluster.try_command("swap --config=nodes/0/node.toml --to=flat --operator-key=operators/0.key")
+        assert result.returncode == 1
+        assert "by a standing swap" in result.stderr

@@ -3,6 +3,7 @@
 Set QLEDGER_SCREENSHOT_DIR=docs/images to save the screenshot of the halt.
 """
 
+import copy
 import os
 import re
 import shlex
@@ -29,6 +30,7 @@ from devnet_process import (
     signal_nodes,
     wait_until,
 )
+from polling import wait_for_value
 from qledger import Client, OutcomeUnknown, Settled, Transfer
 from qledger.devnet import Devnet
 
@@ -131,6 +133,20 @@ def test_dispute_names_only_the_implementations_of_each_result(page: Page, devne
     page.route("**/v1/halt", lambda route: route.fulfill(json=halt))
     page.goto(devnet.urls[0])
     expect(page.locator("#disputes td").last).to_have_text("flat + sharded + paged (93%) against tree (7%)")
+
+
+def test_bug_873_cards_state_one_stake_per_implementation(page: Page, devnet: Devnet) -> None:
+    halt = wait_for_value(lambda: (report := fetch_json(devnet, "halt"))["previous_votes"] and report)
+    first = halt["previous_votes"]["results"][0]
+    second = copy.deepcopy(first)
+    tallies = second["evaluation"]["implementations"]
+    tallies[1]["registered_stake"] += tallies[0]["registered_stake"]
+    tallies[0]["registered_stake"] = 0
+    halt["previous_votes"]["results"] = [first, second]
+    page.route("**/v1/halt", lambda route: route.fulfill(json=halt))
+    page.goto(devnet.urls[0])
+    expect(page.locator("#results").get_by_text("counted for this result")).to_have_count(4)
+    expect(page.locator("#results").get_by_text("staked")).to_have_count(4)
 
 
 def test_token_is_requested_and_not_stored(page: Page, tmp_path: Path) -> None:

@@ -22,7 +22,7 @@ pub struct Assessment {
     /// The network finalizes nothing. False on a stalled or isolated node, which cannot know.
     pub is_halted: bool,
     pub is_voting: bool,
-    /// Omits the errors that a halt itself causes, so that load balancers keep the nodes of a halted network.
+    /// Omits the errors that a halt itself causes.
     pub voting_error: Option<VotingError>,
     pub is_observer: bool,
     is_swap_revoked: bool,
@@ -98,6 +98,13 @@ pub fn assess_node(status: &ReplicaStatus, status_age: Duration, durable_tip: &C
 }
 
 impl Assessment {
+    /// Omits the errors that one block can cause on every node, so that load balancers keep a halted network's nodes.
+    pub fn get_readiness_error(&self) -> Option<VotingError> {
+        let is_caused_by_block =
+            |error: &_| matches!(error, VotingError::ExecutorCrashing | VotingError::MissingBatches);
+        self.voting_error.filter(|error| !(self.is_halted && is_caused_by_block(error)))
+    }
+
     /// Whether the node's view of other validators says something about them, and not only about itself.
     pub fn can_observe_network(&self) -> bool {
         self.is_halted || (!self.is_isolated && matches!(self.state, NodeState::Live | NodeState::Diverged))
@@ -111,6 +118,11 @@ impl Assessment {
     /// `None` if the node cannot know it.
     pub fn get_margin_stake(&self) -> Option<u64> {
         self.can_observe_validators().then_some(self.margin_stake)
+    }
+
+    /// `None` if the node cannot know them.
+    pub fn get_available_validators(&self) -> Option<&BTreeSet<ValidatorId>> {
+        self.can_observe_validators().then_some(&self.available_validators)
     }
 
     /// Empty if the node cannot know them.

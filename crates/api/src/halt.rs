@@ -2,6 +2,7 @@
 //!
 //! It never says which result is correct, because the node cannot know. Only a failed check rules one out.
 
+mod cause;
 mod findings;
 mod next_steps;
 
@@ -10,9 +11,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use qledger_quorum::{Evaluation, IMPLEMENTATION_FLOOR_DIVISOR};
 use qledger_replica::{NodeState, ReplicaStatus, ResultSupport, VoteSummary};
-use qledger_schema::{HaltCause, HaltReport, MissingOperator, ResultReport, VoteReport};
+use qledger_schema::{HaltReport, MissingOperator, ResultReport, VoteReport};
 use qledger_types::{Height, Membership, ValidatorId};
 
+use self::cause::Voters;
 use self::findings::list_findings;
 pub use self::findings::{LedgerDetails, TransactionCache};
 use self::next_steps::list_next_steps;
@@ -34,8 +36,9 @@ pub fn build_halt_report(
         VoteReport { missing_operators: group_by_operator(membership, missing), ..build_vote_report(membership, votes) }
     };
     let votes = build_recent_report(&status.current_votes, is_halted && !status.current_votes.results.is_empty());
-    let cause = is_halted.then(|| find_cause(status)).flatten();
-    let next_steps = if is_halted { list_next_steps(status, &votes) } else { Vec::new() };
+    let voters = is_halted.then(|| Voters::new(status, &votes));
+    let cause = voters.as_ref().and_then(|voters| voters.find_cause(status));
+    let next_steps = voters.map_or(Vec::new(), |voters| list_next_steps(status, &votes, &voters, cause));
     HaltReport {
         state,
         is_halted,
@@ -63,20 +66,6 @@ pub fn build_halt_report(
         swap_states: status.swap_states.clone(),
         disputes: status.disputes.iter().map(|votes| build_vote_report(membership, votes)).collect(),
     }
-}
-
-fn find_cause(status: &ReplicaStatus) -> Option<HaltCause> {
-    Some(if status.fork_height.is_some() {
-        HaltCause::Fork
-    } else if status.validator.is_none() {
-        (!status.diagnoses.is_empty()).then_some(HaltCause::Dispute)?
-    } else if has_contested_result(status) {
-        HaltCause::Dispute
-    } else if status.current_votes.results.iter().any(|support| support.evaluation.lacks_only_independence()) {
-        HaltCause::MissingCrossChecks
-    } else {
-        HaltCause::MissingVotes
-    })
 }
 
 /// Whether, at the height being decided, an executor gave no result or two gave different results for one block.

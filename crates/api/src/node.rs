@@ -24,6 +24,14 @@ pub trait NodeHandle: Send + Sync + 'static {
     fn describe_version_mismatch(&self) -> Option<String> {
         None
     }
+    /// Whether the remote signer refuses this node, because it serves another.
+    fn is_standby(&self) -> bool {
+        false
+    }
+    /// Whether the node has no state, and has found no checkpoint to fetch.
+    fn is_searching_state(&self) -> bool {
+        false
+    }
     /// `Some` while state sync runs.
     fn get_sync_progress(&self) -> Option<SyncProgress>;
     /// `None` until it exists. May become `None` or another Ledger (state sync).

@@ -4,6 +4,7 @@ import { createElement, formatDuration, formatInteger, getElement, hasToken, set
 
 const HALT_CAUSES = {
   dispute: "executors disagree on",
+  missing_batches: "batches are missing for",
   missing_cross_checks: "too few validators cross-check",
   missing_votes: "too few validators vote on",
 };

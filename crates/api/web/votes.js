@@ -37,20 +37,27 @@ function createClauseRows(evaluation, requiredCount) {
   ].flatMap((row) => createClauseRow(...row));
 }
 
-function createImplementationRows(report, names) {
+// A swap moves stake only for the result that its validator voted for, so the reports of one height can differ.
+function describeStake(reports, report, id) {
+  const getStake = ({ evaluation }) => evaluation.implementations[id].registered_stake;
+  const isShared = reports.every((other) => getStake(other) === getStake(report));
+  return `${formatShare(getStake(report), report.evaluation.total_stake)} ${isShared ? "staked" : "counted for this result, given its voters' swaps"}`;
+}
+
+function createImplementationRows(reports, report, names) {
   const { total_stake: total, implementations: tallies } = report.evaluation;
   return tallies.flatMap((tally, id) => {
     const [voted, registered] = [report.stake_by_implementation[names[id]] ?? 0, tally.registered_stake];
     return [
       createElement("span", "", names[id]),
       createBar(`implementation-${id % 4}`, [["registered", "width", registered / total], ["", "width", voted / total]]),
-      createElement("span", "muted", `${formatShare(voted, total)} voted, ${formatShare(registered, total)} staked`),
+      createElement("span", "muted", `${formatShare(voted, total)} voted, ${describeStake(reports, report, id)}`),
       tally.agrees ? createElement("span", "badge", "agrees") : createElement("span"),
     ];
   });
 }
 
-function createResultCard(report, names, requiredCount) {
+function createResultCard(reports, report, names, requiredCount) {
   const { result, failed_clauses: failedClauses } = report;
   const shortenHash = (hash) => hash.slice(0, 12);
   const title = result
@@ -64,7 +71,7 @@ function createResultCard(report, names, requiredCount) {
       createElement("span", `badge ${hasQuorum ? "good" : "bad"}`, hasQuorum ? "quorum" : "no quorum"),
     ]),
     createElement("small", "", `Block ${shortenHash(report.block_hash)}${outputs}`),
-    createElement("div", "result-rows", createImplementationRows(report, names)),
+    createElement("div", "result-rows", createImplementationRows(reports, report, names)),
   ]);
   if (result) card.append(createElement("div", "result-rows clauses", createClauseRows(report.evaluation, requiredCount)));
   return card;
@@ -89,7 +96,7 @@ export function renderMargin(halt, isObserver) {
 export function renderVotes(halt, isObserver) {
   const votes = halt.is_halted ? halt.votes : (halt.previous_votes ?? halt.votes);
   setText("votes-title", `${votes.results.length > 1 ? "Competing results" : "Votes"} at height ${formatInteger(votes.height)}`);
-  const cards = votes.results.map((report) => createResultCard(report, halt.implementations, halt.min_implementations));
+  const cards = votes.results.map((report) => createResultCard(votes.results, report, halt.implementations, halt.min_implementations));
   setChildren("results", cards.length > 0 ? cards : [createElement("p", "card muted", "No validator has voted for a block.")]);
 
   const formatStake = ({ stake }) => formatShare(stake, halt.total_stake);

@@ -40,6 +40,15 @@ impl NodeHandle for Node {
         ))
     }
 
+    fn is_standby(&self) -> bool {
+        self.remote_signer.as_ref().is_some_and(|signer| signer.is_busy())
+    }
+
+    fn is_searching_state(&self) -> bool {
+        let phase = self.sync_progress.lock().as_ref().map(|progress| progress.borrow().phase);
+        phase == Some(SyncPhase::Discovering) && self.status.read().is_none()
+    }
+
     fn get_sync_progress(&self) -> Option<SyncProgress> {
         let progress = self.sync_progress.lock().as_ref()?.borrow().clone();
         let phase = match progress.phase {

@@ -1,7 +1,7 @@
 //! Finds the rule version of each executor program that a cross-check, a swap or an observer's addition would have to start.
 
 use std::collections::BTreeMap;
-use std::sync::Weak;
+use std::sync::{Weak, mpsc};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
@@ -15,14 +15,29 @@ use crate::node::Node;
 use crate::rule_version_file::store_rule_version;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// A program that has not answered after this time counts as unusable until it does.
+const ANSWER_TIMEOUT: Duration = Duration::from_millis(500);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(300);
 
 struct CheckResult {
     identity: ProgramIdentity,
-    /// `None` if the check failed.
+    /// `None` if the check failed or is still running.
     rule_version: Option<u16>,
+    /// `Some` while the check runs.
+    receiver: Option<mpsc::Receiver<u16>>,
     check_time: Instant,
     retry_delay: Duration,
+}
+
+impl CheckResult {
+    /// Waits for a running check until `ANSWER_TIMEOUT` after its start.
+    fn receive_version(&mut self) {
+        let timeout = ANSWER_TIMEOUT.saturating_sub(self.check_time.elapsed());
+        match self.receiver.as_ref().map(|receiver| receiver.recv_timeout(timeout)) {
+            None | Some(Err(mpsc::RecvTimeoutError::Timeout)) => {}
+            Some(result) => (self.rule_version, self.receiver, self.check_time) = (result.ok(), None, Instant::now()),
+        }
+    }
 }
 
 type CheckResults = BTreeMap<ImplementationId, CheckResult>;
@@ -43,39 +58,57 @@ pub fn check_rule_version(version: u16, required: u16) -> Result<()> {
     Ok(())
 }
 
+/// Each check has a thread, so that a program that hangs delays no other. The channel closes empty after a failure.
+fn start_check(node: &Node, status: &ReplicaStatus, name: &str, program: &Program) -> mpsc::Receiver<u16> {
+    let (sender, receiver) = mpsc::sync_channel(1);
+    let (chain_id, membership, is_validator) = (node.chain_id, status.membership.clone(), status.validator.is_some());
+    let (implementation, program) = (name.to_owned(), program.clone());
+    let check = move || match check_program(&program, &chain_id, &membership, &implementation) {
+        Ok(rule_version) => _ = sender.send(rule_version),
+        Err(error) if is_validator => {
+            tracing::warn!(implementation, %error, "no cross-check or swap can use this program")
+        }
+        // An observer that never joins needs no program.
+        Err(error) => tracing::info!(implementation, %error, "this observer cannot join with this program"),
+    };
+    if let Err(error) = std::thread::Builder::new().name("program-check".into()).spawn(check) {
+        tracing::warn!(implementation = name, %error, "cannot start a thread to check this program");
+    }
+    receiver
+}
+
 fn check_idle_programs(node: &Node, status: &ReplicaStatus, mut results: CheckResults) -> CheckResults {
+    let mut idle_ids = Vec::new();
     for (implementation, name) in (0..).zip(&status.membership.implementations) {
         let executor = status.executors.iter().find(|executor| executor.implementation == implementation);
         if executor.is_some_and(|executor| executor.state == ExecutorState::Ready) {
             results.remove(&implementation);
         }
-        let is_running =
-            executor.is_some_and(|executor| executor.is_primary || executor.state != ExecutorState::Failed);
+        // A cross-check that hangs at its start counts as importing.
+        let is_running = executor.is_some_and(|executor| {
+            executor.is_primary || !matches!(executor.state, ExecutorState::Failed | ExecutorState::Importing)
+        });
         let identity = identify_program(node, &status.membership, implementation);
         let Some(identity) = identity.filter(|_| !is_running) else { continue };
         let previous = results.get(&implementation).filter(|result| result.identity == identity);
-        if previous
-            .is_none_or(|result| result.rule_version.is_none() && result.check_time.elapsed() >= result.retry_delay)
-        {
+        if previous.is_none_or(|result| {
+            result.rule_version.is_none()
+                && result.receiver.is_none()
+                && result.check_time.elapsed() >= result.retry_delay
+        }) {
             let retry_delay = previous.map_or(POLL_INTERVAL, |result| MAX_RETRY_DELAY.min(result.retry_delay * 2));
-            let rule_version = check_program(&identity.program, &node.chain_id, &status.membership, name)
-                .inspect_err(|error| match status.validator {
-                    Some(_) => {
-                        tracing::warn!(implementation = name, %error, "no cross-check or swap can use this program")
-                    }
-                    // An observer that never joins needs no program.
-                    None => {
-                        tracing::info!(implementation = name, %error, "this observer cannot join with this program")
-                    }
-                })
-                .ok();
+            let receiver = Some(start_check(node, status, name, &identity.program));
             results.insert(
                 implementation,
-                CheckResult { identity, rule_version, check_time: Instant::now(), retry_delay },
+                CheckResult { identity, rule_version: None, receiver, check_time: Instant::now(), retry_delay },
             );
         }
+        idle_ids.push(implementation);
+    }
+    for (&implementation, result) in results.iter_mut().filter(|(id, _)| idle_ids.contains(id)) {
+        result.receive_version();
         // A state sync replaces the replica, which then needs the result again.
-        let rule_version = results[&implementation].rule_version;
+        let rule_version = result.rule_version;
         if status.program_versions.get(&implementation) != Some(&rule_version) {
             let event = Event::ProgramChecked { implementation, rule_version };
             node.inbox.send_control(Input::Call(Box::new(|session| session.process_event(event))));

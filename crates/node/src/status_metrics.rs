@@ -88,6 +88,7 @@ pub fn render_status(node: &Node) -> String {
         scrape.add_gauge("checkpoint_height", "The latest checkpoint's height", storage.checkpoint_height as f64);
         scrape.add_gauge("unindexed_heights", "Heights not indexed yet", storage.unindexed_height_count as f64);
         scrape.add_gauge("missing_blocks", "Retained heights without a block", storage.missing_block_count as f64);
+        scrape.add_gauge("unfetched_blocks", "Blocks that backfill must fetch", storage.unfetched_block_count as f64);
         scrape.add_gauge("incomplete_blocks", "Blocks with missing batches", storage.incomplete_block_count as f64);
         scrape.add_counter("damaged_records", "Stored records that failed a checksum", storage.damaged_record_count);
         scrape.add_counter("scrubbed_bytes", "Bytes that the background scrub verified", storage.scrubbed_bytes);
@@ -126,6 +127,11 @@ fn add_disk_gauges(scrape: &mut Scrape, data_directory: &Path) {
     let convert_to_bytes = |block_count: u64| block_count as f64 * usage.f_frsize as f64;
     scrape.add_gauge("disk_available_bytes", "Free space for data_dir", convert_to_bytes(usage.f_bavail));
     scrape.add_gauge("disk_size_bytes", "The size of data_dir's file system", convert_to_bytes(usage.f_blocks));
+    // A file system that allocates inodes on demand reports 0 of them.
+    if usage.f_files > 0 {
+        let ratio = usage.f_favail as f64 / usage.f_files as f64;
+        scrape.add_gauge("disk_available_inodes_ratio", "Share of free inodes on data_dir's file system", ratio);
+    }
 }
 
 /// A gauge whose value the node cannot know is absent.

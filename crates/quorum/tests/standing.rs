@@ -58,7 +58,13 @@ fn every_quorum_with_standing_votes_is_also_one_of_plain_votes() {
 fn test_bug_605_margin_counts_standing_swaps() {
     let membership = build_genesis(&DEFAULT_STAKES, Hash::ZERO, 1).build_membership();
     let (declaration, empty) = (Declaration::build_standing(0, 3), ImplementationSet(0));
-    let states = [SwapState { validator: 0, declaration: Some(declaration), contradicted: empty, unusable: empty }];
+    let states = [SwapState {
+        validator: 0,
+        declaration: Some(declaration),
+        contradicted: empty,
+        unusable: empty,
+        needs_only_swap: false,
+    }];
     let standing = qledger_quorum::VoterModel::new(&membership, &[], &states);
     assert_eq!(standing.compute_margin(&(0..4).collect()), membership.validators[3].stake / 3 + 1);
     for swap in (0..4).flat_map(|validator| (0..4).map(move |target| Some((validator, target)))).chain([None]) {

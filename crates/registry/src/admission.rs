@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use qledger_quorum::{Voter, evaluate_quorum};
-use qledger_types::{AccountId, ChangeAction, MemberId, Membership, ReadyNode, Validator, ValidatorId};
+use qledger_types::{AccountId, ChangeAction, MemberId, Membership, ReadyNode, Rotation, Validator, ValidatorId};
 
 use crate::{OperationError, preview_change};
 
@@ -73,17 +73,22 @@ pub fn check_readiness(
     ready_nodes: &[ReadyNode],
 ) -> Result<(), AdmissionError> {
     let next = preview_change(membership, 0, action)?;
-    let nodes = ready_nodes.iter().filter_map(|node| {
-        let id = next.find_by_key(&node.key)?;
-        (!node.unusable.contains(next.get_active(id)?.implementation)).then_some((id, node))
-    });
-    let nodes = nodes.collect();
-    let readiness = Readiness { membership: &next, nodes };
+    let readiness = Readiness::new(&next, ready_nodes);
     if next.get_rule_version() > membership.get_rule_version() {
         readiness.check_rule_support()
     } else {
         readiness.check_quorum()
     }
+}
+
+/// Whether `ready_nodes` form a quorum now, but not after `rotation`, until a node with its new key votes.
+pub fn is_finality_paused_by_rotation(membership: &Membership, rotation: &Rotation, ready_nodes: &[ReadyNode]) -> bool {
+    let mut next = membership.clone();
+    if let Some(validator) = next.validators.get_mut(usize::from(rotation.validator)) {
+        validator.entry.key = rotation.key;
+    }
+    let has_quorum = |membership| Readiness::new(membership, ready_nodes).check_quorum().is_ok();
+    has_quorum(membership) && !has_quorum(&next)
 }
 
 struct Readiness<'a> {
@@ -92,7 +97,15 @@ struct Readiness<'a> {
     nodes: BTreeMap<ValidatorId, &'a ReadyNode>,
 }
 
-impl Readiness<'_> {
+impl<'a> Readiness<'a> {
+    fn new(membership: &'a Membership, ready_nodes: &'a [ReadyNode]) -> Self {
+        let nodes = ready_nodes.iter().filter_map(|node| {
+            let id = membership.find_by_key(&node.key)?;
+            (!node.unusable.contains(membership.get_active(id)?.implementation)).then_some((id, node))
+        });
+        Self { membership, nodes: nodes.collect() }
+    }
+
     /// It attests every implementation, because a validator starts the cross-checks that a quorum needs (C23).
     fn find_voter(&self, id: ValidatorId) -> Option<Voter> {
         Some(Voter::assume_declared(id, self.nodes.get(&id)?.declaration))

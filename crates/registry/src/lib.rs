@@ -11,7 +11,10 @@ mod operation;
 mod rules;
 mod schedule;
 
-pub use admission::{AdmissionError, Authority, READINESS_POLL_INTERVAL, READINESS_TIMEOUT, check_readiness};
+pub use admission::{
+    AdmissionError, Authority, READINESS_POLL_INTERVAL, READINESS_TIMEOUT, check_readiness,
+    is_finality_paused_by_rotation,
+};
 pub use block::*;
 pub use keys::{check_entry_keys, check_operation_keys};
 pub use membership::*;

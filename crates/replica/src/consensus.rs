@@ -14,7 +14,7 @@ mod vote_routing;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use qledger_consensus::{Environment, Instruction, Role, RoundMachine, Timeouts, VoteKeeper};
+use qledger_consensus::{BlockStatus, Environment, Instruction, Role, RoundMachine, Timeouts, VoteKeeper};
 use qledger_quorum::{Evaluation, evaluate_quorum, is_at_least_one_third};
 use qledger_registry::{build_header, select_proposer};
 use qledger_signer::{Request, Status};
@@ -97,6 +97,8 @@ pub(crate) struct Consensus {
     /// The last finalized height. A wrong result often arrives after finality, and must still be reported.
     previous_votes: Option<VoteKeeper>,
     history: vote_history::VoteHistory,
+    /// How many of this height's latest proposed blocks lacked batches here when their round ended. Only for reports.
+    pub unresolved_round_count: u32,
 }
 
 impl Consensus {
@@ -127,6 +129,7 @@ impl Consensus {
             is_stopping: false,
             previous_votes: None,
             history: Default::default(),
+            unresolved_round_count: 0,
         }
     }
 
@@ -175,6 +178,7 @@ impl Consensus {
             let votes = VoteKeeper::new(context.get_height(), Arc::clone(context.get_membership()));
             let finished = std::mem::replace(&mut self.votes, votes);
             self.archive_votes(finished);
+            self.unresolved_round_count = 0;
         }
         // The block is due one interval after its parent's time, but a wrong clock cannot delay it further.
         let interval_ms = u64::from(context.get_membership().parameters.block_interval_ms);
@@ -221,6 +225,10 @@ impl Consensus {
         self.routing.leave_round(outbox);
         let (round, support) = (self.get_round(), self.evaluate_own_prevote(context));
         self.archive_round();
+        if let Some((proposal, ..)) = self.votes.get_proposed_block(round) {
+            let is_unresolved = environment.get_block_status(&proposal.block_hash) == BlockStatus::Unresolved;
+            self.unresolved_round_count = if is_unresolved { self.unresolved_round_count.saturating_add(1) } else { 0 };
+        }
         let proposer = self.proposers[0];
         let cause = self.machine.find_failure_cause(&self.votes, environment, proposer);
         let duration_ms = context.now.monotonic_ms.saturating_sub(self.machine.get_round_start_ms());

@@ -54,8 +54,8 @@ impl Execution {
         self.executors.can_vote()
     }
 
-    pub fn has_primary_failed(&self) -> bool {
-        self.executors.has_primary_failed()
+    pub fn count_primary_failures(&self) -> u32 {
+        self.executors.count_primary_failures()
     }
 
     pub fn is_primary_ready(&self) -> bool {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use qledger_signer::State;
 use qledger_types::{Declaration, SwapState};
 
-use crate::availability::{find_voting_error, list_ready_nodes, list_silent_validators};
+use crate::availability::{SILENT_HEIGHT_COUNT, find_voting_error, list_ready_nodes, list_silent_validators};
 use crate::{NodeState, Now, Replica, ReplicaStatus};
 
 /// A node this many heights behind the network reports that it is syncing.
@@ -98,7 +98,10 @@ fn list_swap_states(replica: &Replica) -> Vec<SwapState> {
     let announced = replica.context.peers.list_validators().filter_map(|(_, id, peer)| {
         let is_valid =
             |swap: Declaration| swap.validator == id && usize::from(swap.implementation) < implementation_count;
-        peer.swap_state.filter(|state| state.validator == id && state.declaration.is_none_or(is_valid))
+        let state = peer.swap_state.filter(|state| state.validator == id && state.declaration.is_none_or(is_valid))?;
+        // A paused validator cannot withdraw its claim.
+        let is_following = replica.context.tip.height.saturating_sub(peer.finalized_height) < SILENT_HEIGHT_COUNT;
+        Some(SwapState { needs_only_swap: state.needs_only_swap && is_following, ..state })
     });
     let mut states = Vec::from_iter(announced.chain(replica.build_swap_state()));
     for state in &mut states {

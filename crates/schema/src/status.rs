@@ -126,12 +126,14 @@ pub struct VoteReport {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum HaltCause {
-    /// Executors give different results for one block, or fail on it.
+    /// Executors give different results for one block, or fail on it, and that prevents a quorum.
     Dispute,
     /// Too few validators vote.
     MissingVotes,
     /// Enough validators vote for one result, but too few have cross-checked it (Q3).
     MissingCrossChecks,
+    /// Enough validators could vote, but this node cannot get the batches of the proposed blocks.
+    MissingBatches,
     /// The node has stopped on two conflicting certificates.
     Fork,
 }

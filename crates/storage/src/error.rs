@@ -14,7 +14,7 @@ pub enum StorageError {
     #[error("cannot read {}: {reason}", path.display())]
     Read { path: PathBuf, reason: String },
     /// Fatal: after a failed write or sync, the contents of the page cache say nothing about the disk.
-    #[error("cannot write or sync {}: {reason}; free space or repair the disk, then restart the node", path.display())]
+    #[error("cannot write or sync {}: {reason}, then restart the node", path.display())]
     Write { path: PathBuf, reason: String },
     #[error("{} is damaged at offset {offset}", path.display())]
     Damaged { path: PathBuf, offset: u64 },
@@ -42,6 +42,11 @@ impl From<qledger_state::StateError> for StorageError {
     fn from(error: qledger_state::StateError) -> Self {
         match error {
             qledger_state::StateError::InvalidCheckpoint { .. } => Self::StateDamaged(error.to_string()),
+            qledger_state::StateError::Io { error: ref cause, .. }
+                if matches!(cause.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) =>
+            {
+                Self::State(format!("{error}; free space on the disk of data_dir"))
+            }
             _ => Self::State(error.to_string()),
         }
     }
@@ -59,6 +64,37 @@ impl<T> IoContext<T> for io::Result<T> {
     }
 
     fn map_write_error(self, path: &Path) -> Result<T> {
-        self.map_err(|error| StorageError::Write { path: path.into(), reason: error.to_string() })
+        self.map_err(|error| {
+            let advice = match error.kind() {
+                io::ErrorKind::CrossesDevices => "move all of data_dir to one file system",
+                _ => "free space or repair the disk",
+            };
+            StorageError::Write { path: path.into(), reason: format!("{error}; {advice}") }
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn test_bug_883_advice_matches_the_cause_of_a_failed_write() {
+        let format_error = |kind| {
+            io::Result::<()>::Err(io::Error::from(kind)).map_write_error(Path::new("a")).unwrap_err().to_string()
+        };
+        assert!(
+            format_error(io::ErrorKind::StorageFull).ends_with("free space or repair the disk, then restart the node")
+        );
+        let message = format_error(io::ErrorKind::CrossesDevices);
+        assert!(message.contains("one file system") && !message.contains("free space"), "{message}");
+    }
+
+    #[test]
+    fn test_bug_883_full_disk_during_a_checkpoint_has_advice() {
+        for (kind, has_advice) in [(io::ErrorKind::StorageFull, true), (io::ErrorKind::PermissionDenied, false)] {
+            let error = StorageError::from(qledger_state::StateError::Io { path: "a".into(), error: kind.into() });
+            assert_eq!(error.to_string().contains("free space"), has_advice, "{error}");
+        }
     }
 }

@@ -98,6 +98,9 @@ pub struct SwapState {
     pub contradicted: ImplementationSet,
     /// The implementations whose program on its node does not start or lacks the chain's rule version.
     pub unusable: ImplementationSet,
+    /// It follows the chain, and only its executor keeps it from voting.
+    #[serde(default)]
+    pub needs_only_swap: bool,
 }
 
 /// A validator that votes, or an observer that has caught up and would vote if a change added it.

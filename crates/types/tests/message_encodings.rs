@@ -144,6 +144,7 @@ fn list_status_messages() -> Vec<Message> {
                 declaration: None,
                 contradicted: ImplementationSet(2),
                 unusable: ImplementationSet(4),
+                needs_only_swap: true,
             }),
             observer_unusable: ImplementationSet(8),
         }),

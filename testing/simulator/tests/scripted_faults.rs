@@ -116,20 +116,24 @@ fn test_bug_411_late_clock_of_a_needed_validator_delays_blocks_by_its_offset() {
     }
 }
 
-/// Every quorum needs the validator whose clock steps. A block that it refuses or delays is as old as the offset.
+/// Every quorum needs the validator whose clock steps at 3.5 s, until the heal.
 #[test]
-fn test_bug_889_first_block_follows_a_clock_step_of_a_needed_validator_within_30_s() {
+fn test_bug_889_first_block_follows_a_clock_step_of_a_needed_validator_within_31_s() {
+    let count_blocks = |skew_ms, heal_ms| {
+        let outcomes = run_schedules(|scenario| {
+            scenario.stakes = (0..24).map(|id| (if id == 23 { 2 } else { id % 2 }, 1)).collect();
+            scenario.heal_ms = heal_ms;
+            scenario.script = vec![(3500, ScriptedFault::SetClocks { nodes: vec![23], skew_ms })];
+        });
+        Vec::from_iter(outcomes.iter().map(|outcome| outcome.coverage.get_count(Counter::FinalizedBlocks)))
+    };
     for skew_ms in [-8500, 8500] {
-        let count_blocks = |heal_ms| {
-            let outcomes = run_schedules(|scenario| {
-                scenario.stakes = (0..24).map(|id| (if id == 23 { 2 } else { id % 2 }, 1)).collect();
-                scenario.heal_ms = heal_ms;
-                scenario.script = vec![(3500, ScriptedFault::SetClocks { nodes: vec![23], skew_ms })];
-            });
-            Vec::from_iter(outcomes.iter().map(|outcome| outcome.coverage.get_count(Counter::FinalizedBlocks)))
-        };
-        for heal_ms in [4000, 14000, 24000, 34000, 44000, 64000, 94000] {
-            println!("{skew_ms} {heal_ms} {:?}", count_blocks(heal_ms));
-        }
+        // The blocks before the step and after the heal.
+        let base_counts = count_blocks(skew_ms, 4000);
+        let counts = count_blocks(skew_ms, 34_000);
+        assert!(
+            counts.iter().zip(&base_counts).all(|(count, base)| count > base),
+            "{skew_ms}: {counts:?}, {base_counts:?}"
+        );
     }
 }

@@ -22,6 +22,10 @@ const UNSERVED_MESSAGE: &str = "the node has connections, but no validator sends
                                 rotated, or removed from the registry or from their network.observers_file";
 const REVOKED_SWAP_MESSAGE: &str = "the validator runs its former implementation again, because its operator key was \
                                     replaced before a block recorded its swap. Run `qledger swap` with the new key";
+const STANDBY_MESSAGE: &str =
+    "the node is a standby: its signer serves another node, and refuses this one until that node stops";
+const NO_STATE_MESSAGE: &str = "the node has no usable state, and no peer has offered a certified checkpoint yet. If that lasts, start a \
+                                node that has one, or restore a backup as docs/storage.md describes";
 
 impl From<VotingError> for ApiError {
     fn from(error: VotingError) -> Self {
@@ -31,6 +35,7 @@ impl From<VotingError> for ApiError {
                 | VotingError::KeyFailure
                 | VotingError::Diverged
                 | VotingError::ExecutorFailing
+                | VotingError::ExecutorCrashing
                 | VotingError::ExecutorOutdated
                 | VotingError::WrongClock
         );
@@ -85,13 +90,27 @@ impl Context {
         self.describe_own_problem(assessment)
     }
 
+    pub fn convert_voting_error(&self, error: VotingError) -> ApiError {
+        match error {
+            VotingError::SignerUnavailable if self.node.is_standby() => {
+                ApiError::new(ErrorCode::Unhealthy, STANDBY_MESSAGE)
+            }
+            _ => error.into(),
+        }
+    }
+
     fn describe_own_problem(&self, assessment: Option<&Assessment>) -> Option<String> {
+        if self.node.is_standby() {
+            return Some(STANDBY_MESSAGE.into());
+        }
         if assessment.is_some_and(|assessment| assessment.is_isolated && assessment.has_no_peer) && self.node.has_peer()
         {
             return Some(UNSERVED_MESSAGE.into());
         }
         let Some(assessment) = assessment.filter(|assessment| assessment.reachable_stake > 0) else {
-            return (!self.node.has_peer()).then(|| NO_PEER_MESSAGE.into());
+            return (!self.node.has_peer())
+                .then(|| NO_PEER_MESSAGE.into())
+                .or_else(|| self.node.is_searching_state().then(|| NO_STATE_MESSAGE.into()));
         };
         let error = assessment.voting_error.map(ApiError::from).or(assessment.check_following().err());
         error
@@ -104,7 +123,9 @@ impl Context {
     /// A validator that cannot sign a batch would hold a submission until its key or signer returns.
     pub fn check_sealing(&self) -> ApiResult<()> {
         match self.node.get_replica_status().and_then(|status| status.voting_error) {
-            Some(error @ (VotingError::KeyFailure | VotingError::SignerUnavailable)) => Err(error.into()),
+            Some(error @ (VotingError::KeyFailure | VotingError::SignerUnavailable)) => {
+                Err(self.convert_voting_error(error))
+            }
             _ => Ok(()),
         }
     }

@@ -4,9 +4,10 @@ use std::collections::BTreeSet;
 
 use qledger_quorum::{VoterModel, plan_cross_checks};
 use qledger_replica::ReplicaStatus;
-use qledger_schema::{NextStep, ResultReport, VoteReport};
-use qledger_types::{Validator, ValidatorId};
+use qledger_schema::{HaltCause, NextStep, ResultReport, VoteReport};
+use qledger_types::{Membership, Validator, ValidatorId};
 
+use super::cause::Voters;
 use super::findings::has_failed_check;
 use super::{group_by_operator, is_contested};
 use crate::assessment::format_share;
@@ -14,10 +15,15 @@ use crate::assessment::format_share;
 /// `votes` lists every validator.
 const MAX_LISTED_OPERATORS: usize = 8;
 
-/// The names of operators whose other validators complete a quorum with `present`. None of them is superfluous.
-fn list_needed_operators(model: &VoterModel, present: &BTreeSet<ValidatorId>) -> String {
+/// The names of operators whose other validators complete a quorum with `present`, without `excluded`. None of them is superfluous.
+fn list_needed_operators(
+    model: &VoterModel,
+    present: &BTreeSet<ValidatorId>,
+    excluded: &BTreeSet<ValidatorId>,
+) -> String {
     let membership = model.recorded;
-    let absent = membership.list_active().map(|(id, _)| id).filter(|id| !present.contains(id));
+    let absent =
+        membership.list_active().map(|(id, _)| id).filter(|id| !present.contains(id) && !excluded.contains(id));
     let mut needed = group_by_operator(membership, absent);
     for index in (0..needed.len()).rev() {
         let removed = needed.remove(index);
@@ -50,7 +56,7 @@ fn describe_swap_shortfall(
             && model.apply_swaps(swapping.iter().map(|id| (*id, *target))).can_form_quorum(&voters)
     });
     let requirement = if swapped.is_quorum_possible() {
-        format!("the validators of {} must also vote", list_needed_operators(&swapped, &voters))
+        format!("the validators of {} must also vote", list_needed_operators(&swapped, &voters, &BTreeSet::new()))
     } else {
         "a patched build must be installed with `qledger swap --program`".into()
     };
@@ -85,6 +91,12 @@ fn build_counter_swap_step(model: &VoterModel, working: &BTreeSet<ValidatorId>) 
     })
 }
 
+fn list_implementation_names(membership: &Membership, validators: &BTreeSet<ValidatorId>) -> Vec<String> {
+    let find_name =
+        |id: &ValidatorId| membership.implementations.get(usize::from(membership.get_active(*id)?.implementation));
+    Vec::from_iter(BTreeSet::from_iter(validators.iter().filter_map(find_name).cloned()))
+}
+
 /// `None` unless standing votes fail SW1, and so keep `working` from a quorum.
 fn build_standing_step(model: &VoterModel, working: &BTreeSet<ValidatorId>) -> Option<NextStep> {
     let (membership, evaluation) = (model.recorded, model.evaluate_quorum(working));
@@ -92,9 +104,7 @@ fn build_standing_step(model: &VoterModel, working: &BTreeSet<ValidatorId>) -> O
         return None;
     }
     let standing = BTreeSet::from_iter(model.list_standing_validators());
-    let find_name =
-        |id: &ValidatorId| membership.implementations.get(usize::from(membership.get_active(*id)?.implementation));
-    let swap_from = Vec::from_iter(BTreeSet::from_iter(standing.iter().filter_map(find_name).cloned()));
+    let swap_from = list_implementation_names(membership, &standing);
     let text = format!(
         "The standing swaps from {} do not count, because too few other implementations vote. Replace them with ordinary \
          swaps.{}",
@@ -104,21 +114,39 @@ fn build_standing_step(model: &VoterModel, working: &BTreeSet<ValidatorId>) -> O
     Some(NextStep { text, swap_from })
 }
 
-/// The swaps that would give the result of `report` a quorum.
+/// The validators that have swapped, and whose reported prevote is from their former executor or from before their new
+/// one was ready.
+fn list_outdated_voters(status: &ReplicaStatus, votes: &VoteReport) -> BTreeSet<ValidatorId> {
+    let outdated = status.declarations.iter().filter(|swap| {
+        let report = votes.results.iter().find(|report| report.validators.contains(&swap.validator));
+        let target = status.membership.implementations.get(usize::from(swap.implementation));
+        report.zip(target).is_some_and(|(report, target)| {
+            report.stake_by_implementation.get(target).is_none_or(|stake| *stake == 0)
+                || (report.result.is_none() && status.silent_validators.contains(&swap.validator))
+        })
+    });
+    outdated.map(|swap| swap.validator).collect()
+}
+
+/// The swaps that would give the result of `report` a quorum. `None` if every other voter is in `outdated`.
 fn build_swap_step(
     model: &VoterModel,
     working: &BTreeSet<ValidatorId>,
     votes: &VoteReport,
     report: &ResultReport,
-) -> NextStep {
+    outdated: &BTreeSet<ValidatorId>,
+) -> Option<NextStep> {
     fn list_names(report: &ResultReport) -> impl Iterator<Item = String> {
         report.stake_by_implementation.iter().filter(|(_, stake)| **stake > 0).map(|(name, _)| name.clone())
     }
     let (membership, total_stake) = (model.recorded, report.evaluation.total_stake);
     let others =
         votes.results.iter().filter(|other| other.block_hash == report.block_hash && other.result != report.result);
-    let swap_from = Vec::from_iter(others.clone().flat_map(list_names).collect::<BTreeSet<_>>());
-    let swapping = BTreeSet::from_iter(others.flat_map(|other| &other.validators).copied());
+    let swapping = &BTreeSet::from_iter(others.flat_map(|other| &other.validators).copied()) - outdated;
+    if swapping.is_empty() {
+        return None;
+    }
+    let swap_from = list_implementation_names(&model.build_membership(), &swapping);
     let operators = group_by_operator(membership, swapping.iter().copied());
     let listed = operators.iter().take(MAX_LISTED_OPERATORS);
     let listed = listed.map(|entry| format!("{} ({})", entry.operator, format_share(entry.stake, total_stake)));
@@ -143,16 +171,21 @@ fn build_swap_step(
              be patched, and installed with `qledger swap --program`."
         );
     } else {
-        text += &describe_swap_shortfall(model, &swapping, working);
+        text += &describe_swap_shortfall(model, &swapping, &(working | outdated));
     }
-    NextStep { text, swap_from }
+    Some(NextStep { text, swap_from })
 }
 
 fn build_step(text: impl Into<String>) -> NextStep {
     NextStep { text: text.into(), swap_from: Vec::new() }
 }
 
-pub(super) fn list_next_steps(status: &ReplicaStatus, votes: &VoteReport) -> Vec<NextStep> {
+pub(super) fn list_next_steps(
+    status: &ReplicaStatus,
+    votes: &VoteReport,
+    voters: &Voters,
+    cause: Option<HaltCause>,
+) -> Vec<NextStep> {
     if let Some(height) = status.fork_height {
         return vec![build_step(format!(
             "Two certificates conflict at height {height}; `fork.json` in the data directory has both. The operators \
@@ -162,36 +195,49 @@ pub(super) fn list_next_steps(status: &ReplicaStatus, votes: &VoteReport) -> Vec
     if status.validator.is_none() {
         return vec![build_step("An observer gets no votes. A validator's status shows what would restore finality.")];
     }
-    let model = &VoterModel::new(&status.membership, &status.declarations, &status.swap_states);
-    let mut steps = Vec::new();
-    let online: BTreeSet<_> = status.connected_validators.iter().copied().chain(status.validator).collect();
-    let working: BTreeSet<_> = online.iter().copied().filter(|id| !status.silent_validators.contains(id)).collect();
-    let is_dispute = votes.results.iter().any(|report| is_contested(votes, report));
+    let &Voters { ref model, ref online, ref working, is_dispute, ref dissenters } = voters;
+    let (mut steps, outdated) = (Vec::new(), list_outdated_voters(status, votes));
     if !model.is_quorum_possible() {
         steps.push(build_step(format!(
             "The current swaps leave no possible quorum, because {} implementations must each hold 2% of the stake. \
              Validators must swap to an implementation that has less, with `qledger swap --to`.",
             status.membership.parameters.min_implementations
         )));
-    } else if !model.can_form_quorum(&online) {
+    } else if !model.can_form_quorum(online) {
         steps.push(build_step(format!(
             "The validators connected to this node cannot form a quorum. Restarting or reconnecting the validators of \
              these operators is enough: {}.",
-            list_needed_operators(model, &online)
+            list_needed_operators(model, online, dissenters)
         )));
-    } else if !is_dispute && !model.can_form_quorum(&working) {
+    } else if !is_dispute && !model.can_form_quorum(working) {
         steps.push(build_step(format!(
             "Enough validators are connected, but too few vote; each one's status has the cause. Votes from these \
              operators are enough: {}.",
-            list_needed_operators(model, &working)
+            list_needed_operators(model, working, dissenters)
         )));
     }
-    steps.extend(build_counter_swap_step(model, &working).filter(|_| !is_dispute));
-    steps.extend(build_standing_step(model, &working));
+    if cause == Some(HaltCause::MissingBatches) {
+        steps.push(build_step(
+            "This node lacks batches of the proposed blocks, and no peer has supplied them. Start every node that may have \
+             them. If none has, follow the halt runbook's section on a locked block whose copies are lost.",
+        ));
+    }
+    if !outdated.is_empty() {
+        steps.push(build_step(format!(
+            "Validators with {} of the stake have swapped, and this node has no result from their new executors yet. If \
+             none follows, each one's status has the cause.",
+            format_share(status.membership.sum_validator_stakes(outdated.iter().copied()), status.membership.sum_stake())
+        )));
+    }
+    steps.extend(build_counter_swap_step(model, working).filter(|_| !is_dispute));
+    steps.extend(build_standing_step(model, working));
     for report in votes.results.iter().filter(|report| report.result.is_some() && !has_failed_check(status, report)) {
         let voters: BTreeSet<_> = report.validators.iter().copied().collect();
-        if is_contested(votes, report) {
-            steps.push(build_swap_step(model, &working, votes, report));
+        if voters.is_subset(&outdated) || voters.is_subset(dissenters) {
+            continue;
+        }
+        if is_dispute && is_contested(votes, report) {
+            steps.extend(build_swap_step(model, working, votes, report, &outdated));
         } else if report.evaluation.lacks_only_independence() {
             steps.push(build_step(format!(
                 "More voters must cross-check with a second implementation. Check `executors` in their status, and \
@@ -203,7 +249,7 @@ pub(super) fn list_next_steps(status: &ReplicaStatus, votes: &VoteReport) -> Vec
                 "Enough validators report no fault, but too few have voted in this round. One that has just restarted \
                  votes in the next round. Otherwise its log has the cause of each failed round, such as a late executor \
                  or missing batches. Votes from these operators are enough: {}.",
-                list_needed_operators(model, &voters)
+                list_needed_operators(model, &voters, dissenters)
             )));
         }
     }
@@ -217,6 +263,15 @@ pub(super) fn list_next_steps(status: &ReplicaStatus, votes: &VoteReport) -> Vec
             "Enough validators are connected, but they finalize no block. Check the status and the clock of each, and \
              the connections between them.",
         ));
+    }
+    if !dissenters.is_empty() {
+        steps.push(build_step(format!(
+            "Validators with {} of the stake prevoted another result or none. A quorum does not need them.",
+            format_share(
+                status.membership.sum_validator_stakes(dissenters.iter().copied()),
+                status.membership.sum_stake()
+            )
+        )));
     }
     steps
 }

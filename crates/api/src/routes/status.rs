@@ -205,7 +205,9 @@ pub async fn get_readiness(State(context): State<Arc<Context>>) -> ApiResult<Jso
                 format!("the node is cut off at height {height}: it gets no blocks and reaches too few validators");
             Err(ApiError::new(ErrorCode::Partitioned, message))
         }
-        _ if let Some(error) = assessment.as_ref().and_then(|assessment| assessment.voting_error) => Err(error.into()),
+        _ if let Some(error) = assessment.as_ref().and_then(Assessment::get_readiness_error) => {
+            Err(context.convert_voting_error(error))
+        }
         health => Ok(Json(health)),
     }
 }

@@ -1,7 +1,7 @@
 //! The explanation of a halt.
 
 use qledger_quorum::{Voter, evaluate_quorum};
-use qledger_replica::{NodeState, ResultSupport};
+use qledger_replica::{NodeState, ResultSupport, VotingError};
 use qledger_schema::HaltCause;
 use qledger_types::{ExecutionResult, Hash, ImplementationSet, ValidatorId};
 
@@ -94,4 +94,71 @@ async fn reported_check_failure_rules_out_a_result_only_with_a_third_of_the_stak
         let needs_patch = Vec::from_iter(steps.iter().map(|step| step.text.contains("must be patched")));
         assert!(needs_patch[0] && !needs_patch[1..].contains(&true), "{steps:?}");
     }
+}
+
+#[tokio::test]
+async fn test_bug_883_needless_dissenter_does_not_make_a_halt_a_dispute() {
+    let node = TestNode::new();
+    let api = node.serve_api().await;
+    let (dissent, failure) =
+        (build_support(&node, 2, &[1]), ResultSupport { result: None, ..build_support(&node, 2, &[1]) });
+    for support in [dissent, failure] {
+        node.update_status(|status| {
+            (status.state, status.connected_validators) = (NodeState::Halted, vec![1]);
+            status.current_votes.results = vec![build_support(&node, 1, &[0]), support];
+        });
+        let report = api.get_halt().await.unwrap();
+        assert_eq!(report.cause, Some(HaltCause::MissingVotes));
+        assert!(report.remedies[0].ends_with("is enough: operator-2, operator-3."), "{:?}", report.remedies);
+        assert!(report.next_steps.iter().all(|step| step.swap_from.is_empty()), "{:?}", report.remedies);
+    }
+
+    // With validator 2, the agreement of validator 1 would end the halt.
+    node.update_status(|status| {
+        status.connected_validators = vec![1, 2];
+        status.current_votes.results = vec![build_support(&node, 1, &[0, 2]), build_support(&node, 2, &[1])];
+    });
+    assert_eq!(api.get_halt().await.unwrap().cause, Some(HaltCause::Dispute));
+}
+
+#[tokio::test]
+async fn test_bug_883_observer_names_a_dispute_only_after_diagnoses_of_a_third_of_the_stake() {
+    let node = TestNode::new();
+    let api = node.serve_api().await;
+    node.update_status(|status| (status.state, status.validator) = (NodeState::Halted, None));
+    let diagnosis = qledger_types::Diagnosis { height: 1, first_difference: None, has_failed_check: true };
+    for (reporter, expected_cause) in [(1, None), (2, None), (3, Some(HaltCause::Dispute))] {
+        node.update_status(|status| _ = status.diagnoses.insert(reporter, diagnosis));
+        let report = api.get_halt().await.unwrap();
+        assert_eq!((report.is_halted, report.cause), (true, expected_cause));
+    }
+}
+
+#[tokio::test]
+async fn test_bug_873_prevotes_from_before_a_swap_advise_no_swap() {
+    let node = TestNode::new();
+    let api = node.serve_api().await;
+    node.update_status(|status| {
+        status.state = NodeState::Halted;
+        status.current_votes.results = vec![build_support(&node, 0xaa, &[0]), build_support(&node, 0xbb, &[1, 2, 3])];
+        status.declarations = vec![qledger_types::Declaration { validator: 0, implementation: 1, sequence: 1 }];
+    });
+    let report = api.get_halt().await.unwrap();
+    assert!(report.next_steps.iter().all(|step| step.swap_from.is_empty()), "{:?}", report.remedies);
+    assert!(report.remedies[0].starts_with("Validators with 62.0% of the stake have swapped"), "{:?}", report.remedies);
+}
+
+#[tokio::test]
+async fn test_bug_883_missing_batches_are_the_cause_only_if_a_quorum_could_vote() {
+    let node = TestNode::new();
+    let api = node.serve_api().await;
+    node.update_status(|status| {
+        (status.state, status.voting_error) = (NodeState::Halted, Some(VotingError::MissingBatches))
+    });
+    let report = api.get_halt().await.unwrap();
+    assert_eq!(report.cause, Some(HaltCause::MissingBatches));
+    assert!(report.remedies[0].starts_with("This node lacks batches"), "{:?}", report.remedies);
+    assert!(!api.get_status().await.unwrap().is_voting);
+    node.update_status(|status| status.connected_validators = vec![1]);
+    assert_eq!(api.get_halt().await.unwrap().cause, Some(HaltCause::MissingVotes));
 }

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::ValueEnum;
 use qledger_node::Config;
-use qledger_node::admin::AdminClient;
+use qledger_node::admin::{AdminClient, AdminStatus};
 use qledger_node::key_file::open_key;
 use qledger_storage::DataDirectory;
 use qledger_types::{Genesis, Rejoin, Signable, SigningKey};
@@ -18,6 +18,8 @@ use crate::output::{ExitStatusContext, UNKNOWN_OUTCOME_STATUS, mark_pin_error, p
 
 /// Counts from the node's latest block.
 const REJOIN_TIMEOUT: Duration = Duration::from_secs(120);
+/// How long a node that has just started may take to create its admin socket.
+const SOCKET_TIMEOUT: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Subcommand)]
@@ -115,10 +117,26 @@ fn describe_role(config: &Config, genesis: &Genesis) -> Result<String> {
     ))
 }
 
+/// Waits for a node that is starting, or is loading or fetching its state.
+fn wait_for_status(admin: &AdminClient) -> Result<AdminStatus> {
+    let start_time = Instant::now();
+    loop {
+        match admin.get_status() {
+            Ok(status) => return Ok(status),
+            // Only a node that runs can refuse a request.
+            Err(error) if error.is::<std::io::Error>() && start_time.elapsed() >= SOCKET_TIMEOUT => return Err(error),
+            Err(error) if start_time.elapsed() >= REJOIN_TIMEOUT => {
+                return Err(error.context(format!("no permission was given within {REJOIN_TIMEOUT:?}")));
+            }
+            Err(_) => std::thread::sleep(POLL_INTERVAL),
+        }
+    }
+}
+
 /// A permission is for one height and only in the node's memory, so this renews it until it has taken effect.
 fn permit_rejoin(config: &Config, operator_key: &dyn SigningKey) -> Result<()> {
     let admin = AdminClient::new(&config.data_dir);
-    let mut status = admin.get_status()?;
+    let mut status = wait_for_status(&admin)?;
     let validator = status.validator.context("the node is no validator")?;
     ensure!(!status.is_signer_active, "validator {validator} is not abstaining or recovering, so it needs no rejoin");
     let (mut permitted_height, mut deadline) = (None, Instant::now() + REJOIN_TIMEOUT);

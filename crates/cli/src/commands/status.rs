@@ -127,6 +127,7 @@ fn print_halt_report(report: &HaltReport, network: &NetworkArguments) {
         let cause = match report.cause {
             Some(HaltCause::Dispute) => "executors disagree about the next block",
             Some(HaltCause::MissingCrossChecks) => "too few voters cross-check the result",
+            Some(HaltCause::MissingBatches) => "the batches of the next block are missing",
             Some(HaltCause::Fork) => "the chain has forked",
             Some(HaltCause::MissingVotes) => "too few validators vote",
             None => "an observer cannot see the cause",

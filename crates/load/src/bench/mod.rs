@@ -21,7 +21,7 @@ mod summary;
 mod transfer;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU64, Ordering};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant, SystemTime};
 
@@ -29,7 +29,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use parking_lot::Mutex;
 use qledger_client::{Client, ClientOptions, ConnectionOptions, NodeSet, StateLocation, compute_default_lifetime};
 use qledger_types::{Genesis, Hash, Height, MAX_LIFETIME, MAX_UNIT_TRANSACTIONS, Membership};
-use tokio::sync::mpsc;
+use tokio::sync::{Notify, mpsc};
 
 pub use self::check::CheckReport;
 pub use self::follower::BlockRecord;
@@ -146,8 +146,12 @@ struct Run {
     chain_id: Hash,
     /// As of the start.
     membership: Arc<Membership>,
-    /// In heights.
-    lifetime: u16,
+    /// In heights. It follows a reduction of the chain's limit.
+    lifetime: AtomicU16,
+    /// The chain's limit after a node has refused an expiry, and `u64::MAX` before.
+    max_lifetime: AtomicU64,
+    /// Notified when a node refuses an expiry as too far ahead.
+    expiry_refusals: Notify,
     /// Set once the chain is known to run rule version 2 or later, where only a unique body can have a reference.
     is_unique: AtomicBool,
     /// The first half of every reference, so that concurrent runs never sign equal transfers.
@@ -210,6 +214,19 @@ fn select_lifetime(options: &BenchOptions, membership: &Membership) -> Result<u1
     Ok(lifetime.try_into()?)
 }
 
+/// A node also refuses an expiry while it is behind, so only the verified rules show that the limit was lowered.
+async fn follow_max_lifetime(run: Arc<Run>) {
+    loop {
+        run.expiry_refusals.notified().await;
+        if let Ok(membership) = run.client.get_membership().await {
+            run.max_lifetime.store(membership.get_max_lifetime().map_or(u64::MAX, u64::from), Ordering::Relaxed);
+            // An explicit lifetime above the limit stays, and its transfers are refused.
+            run.lifetime.fetch_min(select_lifetime(&run.options, &membership).unwrap_or(u16::MAX), Ordering::Relaxed);
+        }
+        tokio::time::sleep(run.get_block_interval()).await;
+    }
+}
+
 fn build_client(target: &Target, options: &BenchOptions, urls: &[String], timeout: Duration) -> Result<Client> {
     let (connection, stall_timeout, state) = (target.connection.clone(), options.stall_timeout, options.state.clone());
     let options = ClientOptions { connection, timeout, stall_timeout, state, ..ClientOptions::default() };
@@ -254,7 +271,9 @@ impl Bench {
         let first_height = runtime.block_on(client.get_latest_header()).context("cannot learn the height")?.height;
         let membership = runtime.block_on(client.get_membership()).context("cannot learn the rules")?;
         let run = Arc::new(Run {
-            lifetime: select_lifetime(&options, &membership)?,
+            lifetime: select_lifetime(&options, &membership)?.into(),
+            max_lifetime: u64::MAX.into(),
+            expiry_refusals: Notify::new(),
             is_unique: membership.rules.is_some().into(),
             membership,
             chain_id: target.genesis.compute_chain_id(),
@@ -328,6 +347,7 @@ async fn execute_run(
         tokio::spawn(nodes::monitor_node(run.clone(), node_index, events.clone()));
     }
     let follower = tokio::spawn(follower::follow_blocks(run.clone(), first_height, events.clone()));
+    tokio::spawn(follow_max_lifetime(run.clone()));
     let readers = tokio::spawn(reads::run_reads(run.clone()));
 
     let ((retired_rows, chunks), summary_run) = (std::sync::mpsc::channel(), run.clone());

@@ -77,12 +77,13 @@ pub fn start_signer(
 }
 
 fn sign_transactions(run: &Run, rows: &[(usize, TraceRow)], height: Height) -> Vec<Transaction> {
+    let lifetime = run.lifetime.load(Ordering::Relaxed);
     let build_bodies = |rows: &[(usize, TraceRow)], key| {
         Vec::from_iter(rows.iter().map(|&(index, TraceRow { from, to, amount, .. })| {
             let (action, reference) = (Action::Transfer { to, amount }, build_reference(run.id, index));
             match run.is_unique.load(Ordering::Relaxed) {
-                true => TransactionBody::new_unique(PaymentId { from, reference }, key, action, height, run.lifetime),
-                false => TransactionBody::new(from, key, action, reference, height + u64::from(run.lifetime)),
+                true => TransactionBody::new_unique(PaymentId { from, reference }, key, action, height, lifetime),
+                false => TransactionBody::new(from, key, action, reference, height + u64::from(lifetime)),
             }
         }))
     };

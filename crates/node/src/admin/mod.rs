@@ -6,7 +6,7 @@ mod export;
 pub(crate) mod saved_dispute;
 mod server;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io;
 use std::os::fd::AsRawFd;
@@ -79,6 +79,14 @@ pub struct AdminStatus {
     pub swap_states: Vec<qledger_types::SwapState>,
     #[serde(default)]
     pub silent_validators: Vec<ValidatorId>,
+    /// Unlike the state `halted`, it is false on an isolated node.
+    #[serde(default)]
+    pub is_halted: bool,
+    /// The validators that vote. `None` if the node cannot know them.
+    #[serde(default)]
+    pub available_validators: Option<BTreeSet<ValidatorId>>,
+    #[serde(default)]
+    pub ready_nodes: Vec<qledger_types::ReadyNode>,
     #[serde(default)]
     pub contradicted_implementations: Vec<ImplementationId>,
     pub backlog_count: u64,

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use qledger_api::{NodeHandle, assess_node};
 use qledger_registry::{
     AdmissionError, Authority, READINESS_POLL_INTERVAL, READINESS_TIMEOUT, check_operation_keys, check_readiness,
 };
@@ -211,6 +212,8 @@ async fn swap_executor(
 
 fn build_status(node: &Node) -> Result<AdminStatus> {
     let status = Arc::unwrap_or_clone(node.require_status()?);
+    let assessment =
+        node.get_ledger().map(|ledger| assess_node(&status, node.get_status_age(), &ledger.get_head().tip));
     Ok(AdminStatus {
         chain_id: node.chain_id,
         key: node.key.get_public_key(),
@@ -234,6 +237,9 @@ fn build_status(node: &Node) -> Result<AdminStatus> {
         declarations: status.declarations,
         swap_states: status.swap_states,
         silent_validators: status.silent_validators,
+        is_halted: assessment.as_ref().is_some_and(|assessment| assessment.is_halted),
+        available_validators: assessment.and_then(|assessment| assessment.get_available_validators().cloned()),
+        ready_nodes: status.ready_nodes,
         backlog_count: status.backlog_count,
         current_votes: status.current_votes,
     })

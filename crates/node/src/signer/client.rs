@@ -2,6 +2,7 @@
 
 use std::net::{Shutdown, TcpStream, ToSocketAddrs};
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
@@ -47,6 +48,7 @@ pub struct RemoteSigner {
     consensus_socket: Mutex<Option<TcpStream>>,
     key_stream: Mutex<Option<BlockingClientStream>>,
     loss_handler: OnceLock<Box<dyn Fn() + Send + Sync>>,
+    is_busy: AtomicBool,
 }
 
 impl RemoteSigner {
@@ -60,6 +62,7 @@ impl RemoteSigner {
             consensus_socket: Mutex::default(),
             key_stream: Mutex::default(),
             loss_handler: OnceLock::new(),
+            is_busy: AtomicBool::new(false),
         })
     }
 
@@ -82,6 +85,11 @@ impl RemoteSigner {
     /// `handler` is called repeatedly while the signer serves another node, or may do so.
     pub(crate) fn set_loss_handler(&self, handler: impl Fn() + Send + Sync + 'static) {
         self.loss_handler.get_or_init(|| Box::new(handler));
+    }
+
+    /// Whether the signer refused the latest heartbeat, because it serves another node.
+    pub(crate) fn is_busy(&self) -> bool {
+        self.is_busy.load(Ordering::Relaxed)
     }
 
     fn close_consensus_socket(&self) {
@@ -162,9 +170,11 @@ fn maintain_key_stream(signer: &Weak<RemoteSigner>) {
         if reason.is_some() && reason != last_reason {
             tracing::warn!(address = signer.config.address, reason, "cannot connect to the signer");
         }
+        let is_busy = reason.as_ref().is_some_and(|reason| reason.ends_with(BUSY_REASON));
+        signer.is_busy.store(is_busy, Ordering::Relaxed);
         match &reason {
             None => last_reply_time = Instant::now(),
-            Some(reason) if reason.ends_with(BUSY_REASON) || last_reply_time.elapsed() > LOSS_TIMEOUT => {
+            Some(_) if is_busy || last_reply_time.elapsed() > LOSS_TIMEOUT => {
                 signer.close_consensus_socket();
                 signer.loss_handler.get().inspect(|handle_loss| handle_loss());
             }

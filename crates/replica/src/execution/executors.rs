@@ -115,8 +115,9 @@ impl Executors {
         self.get_primary_state() == Some(ExecutorState::Contradicted)
     }
 
-    pub fn has_primary_failed(&self) -> bool {
-        self.get_primary().and_then(|id| self.processes.get(&id)).is_some_and(|process| process.failure_count > 0)
+    /// The failures since the primary's last result.
+    pub fn count_primary_failures(&self) -> u32 {
+        self.get_primary().and_then(|id| self.processes.get(&id)).map_or(0, |process| process.failure_count)
     }
 
     pub fn can_vote(&self) -> bool {

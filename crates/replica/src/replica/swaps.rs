@@ -18,8 +18,10 @@ impl Replica {
             declaration: self.execution.get_vote_declaration(&self.context).map(|declaration| declaration.content),
             contradicted: self.contradictions.list_contradicted().collect(),
             unusable: self.execution.list_unusable(&self.context),
+            needs_only_swap: crate::availability::needs_only_swap(self),
         };
-        (state.declaration.is_some() || state.contradicted.0 != 0 || state.unusable.0 != 0).then_some(state)
+        (state.declaration.is_some() || state.contradicted.0 != 0 || state.unusable.0 != 0 || state.needs_only_swap)
+            .then_some(state)
     }
 
     /// Only a declaration that `is_local`, rather than from a peer, may take two hops.

@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
-use qledger_replica::{Effect, Event};
+use qledger_registry::select_proposer;
+use qledger_replica::{Effect, Event, VotingError};
 use qledger_types::testing::derive_validator_key;
-use qledger_types::{Batch, Block, Body, Choice, LaneCut, LaneTip, Message, Phase, Records, Transaction};
+use qledger_types::{Batch, Block, Body, Choice, Hash, LaneCut, LaneTip, Message, Phase, Records, Transaction};
 
 use crate::fixture::{BOOT_UNIX_MS, CHAIN_ID, Fixture, Options, build_block, compute_value, sign_vote};
 
@@ -95,4 +96,22 @@ fn test_bug_407_lost_batch_is_fetched_and_synced_before_the_prevote() {
     assert_eq!(take_choices(&mut fixture), []);
     fixture.deliver_event(Event::BatchesSynced { ordinal: 2 });
     assert_eq!(take_choices(&mut fixture), [(Phase::Prevote, choice)]);
+}
+
+#[test]
+fn test_bug_883_status_names_batches_that_two_rounds_have_lacked() {
+    let mut fixture = Fixture::boot_validator(2, Options::default());
+    fixture.complete_recovery();
+    let cut = vec![LaneCut { lane: 3, tip: LaneTip { sequence: 1, hash: Hash([1; 32]) } }];
+    let mut errors = Vec::new();
+    for round in 2..20 {
+        if select_proposer(&fixture.tip.registry, 1, round) != 2 && errors.len() < 2 {
+            fixture.enter_round(round);
+            let body = Body { cut: cut.clone(), operations: Vec::new(), transaction_count: None };
+            fixture.deliver_proposal(&build_block(&fixture.tip, round, BOOT_UNIX_MS, body));
+            fixture.enter_round(round + 1);
+            errors.push(fixture.get_status().voting_error);
+        }
+    }
+    assert_eq!(errors, [None, Some(VotingError::MissingBatches)]);
 }

@@ -87,6 +87,8 @@ pub struct StorageStatistics {
     pub unindexed_height_count: u64,
     /// Heights within retention whose block is not stored.
     pub missing_block_count: u64,
+    /// Blocks that the node must hold, and that backfill has yet to fetch.
+    pub unfetched_block_count: u64,
     /// Stored blocks that lack some of their batches.
     pub incomplete_block_count: u64,
     /// Detections of damage since the data directory was opened.
@@ -416,6 +418,7 @@ impl Ledger {
             checkpoint_height: stores.checkpoints.get_newest_height(),
             unindexed_height_count: count_heights(&stores.index.subtract_indexed(readable_heights)),
             missing_block_count: self.list_history_gaps().iter().map(|gap| gap.end() - gap.start() + 1).sum(),
+            unfetched_block_count: self.shared.required.unfetched_block_count.load(Ordering::Relaxed),
             incomplete_block_count: count_heights(&self.list_incomplete_heights()),
             damaged_record_count: stores.monitor.counters.damage_count.load(Ordering::Relaxed),
             scrubbed_bytes: stores.monitor.counters.scrubbed_bytes.load(Ordering::Relaxed),

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use qledger_types::{Evidence, Height, Membership, ValidatorId};
@@ -41,6 +41,8 @@ pub(super) struct RequiredHistory {
     is_new: bool,
     /// The last heights of the gaps that no peer can fill.
     unavailable_heights: Mutex<BTreeSet<Height>>,
+    /// The blocks in the required gaps at the start of the latest backfill pass.
+    pub(super) unfetched_block_count: AtomicU64,
     evidence_scan: Mutex<EvidenceScan>,
 }
 
@@ -53,8 +55,14 @@ impl RequiredHistory {
         if stored.is_none() {
             file.write_value(&start)?;
         }
-        let (unavailable_heights, evidence_scan) = Default::default();
-        Ok(Self { start: Mutex::new((file, start)), is_new: stored.is_none(), unavailable_heights, evidence_scan })
+        let (unavailable_heights, unfetched_block_count, evidence_scan) = Default::default();
+        Ok(Self {
+            start: Mutex::new((file, start)),
+            is_new: stored.is_none(),
+            unavailable_heights,
+            unfetched_block_count,
+            evidence_scan,
+        })
     }
 }
 
@@ -118,6 +126,10 @@ impl Ledger {
     /// Replaces the set of missing heights that every validator and connected peer has reported as absent.
     pub fn set_unavailable_heights(&self, heights: BTreeSet<Height>) {
         *self.shared.required.unavailable_heights.lock() = heights;
+    }
+
+    pub fn set_unfetched_block_count(&self, block_count: u64) {
+        self.shared.required.unfetched_block_count.store(block_count, Ordering::Relaxed);
     }
 
     pub fn is_height_unavailable(&self, height: Height) -> bool {

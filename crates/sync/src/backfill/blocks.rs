@@ -79,6 +79,7 @@ impl<T: Transport> Backfill<T> {
         let now_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
         self.call_ledger(move |ledger| ledger.record_history_start(now_ms)).await?;
         let gaps = self.call_ledger(move |ledger| ledger.list_required_gaps(is_archive)).await?;
+        self.ledger.set_unfetched_block_count(gaps.iter().map(|gap| gap.end() - gap.start() + 1).sum());
         failures.retain(|height, _| gaps.iter().any(|gap| gap.end() == height));
         let mut stored_count = 0;
         for gap in gaps.into_iter().rev() {
@@ -106,7 +107,14 @@ impl<T: Transport> Backfill<T> {
                 Err(absent_peers) => {
                     let retry_time = Instant::now() + RETRY_DELAY_PER_PEER * absent_peers.len() as u32;
                     let failure = FailedFetch { retry_time, is_unavailable: self.includes_every_source(&absent_peers) };
-                    failures.insert(last_height - stored_count as u64, failure);
+                    let (height, absent_peer_count) = (last_height - stored_count as u64, absent_peers.len());
+                    if failures.insert(height, failure).is_none() {
+                        tracing::info!(
+                            height,
+                            absent_peer_count,
+                            "backfill has stalled, because no peer supplies this block"
+                        );
+                    }
                     break;
                 }
             }

@@ -4,12 +4,16 @@ use std::time::Instant;
 
 use anyhow::{Context, Result};
 use futures_util::StreamExt;
+use futures_util::future::select_ok;
 use futures_util::stream::FuturesUnordered;
 use qledger_client::{ClientError, RawClient};
-use qledger_registry::{AdmissionError, Authority, READINESS_POLL_INTERVAL, READINESS_TIMEOUT, check_readiness};
-use qledger_types::{Change, ChangeAction, Membership};
+use qledger_registry::{
+    AdmissionError, Authority, READINESS_POLL_INTERVAL, READINESS_TIMEOUT, check_readiness,
+    is_finality_paused_by_rotation,
+};
+use qledger_types::{Change, ChangeAction, Membership, ReadyNode, Rotation};
 
-use super::{TIMEOUT, fetch_membership};
+use super::{STATUS_TIMEOUT, TIMEOUT, fetch_membership};
 use crate::connection::{NetworkArguments, run_async};
 use crate::output::print_progress;
 
@@ -57,4 +61,23 @@ async fn check_ready_nodes(network: &NetworkArguments, membership: &Membership, 
         }
     }
     Err(refusal.or(failure).context(NO_ANSWER)?)
+}
+
+/// The ready nodes as the first listed node that answers sees them.
+pub async fn fetch_ready_nodes(network: &NetworkArguments) -> Result<Vec<ReadyNode>> {
+    let options = network.build_connection_options()?;
+    let fetch_view = async |url: String| RawClient::new(&url, &options)?.get_readiness().await;
+    let views = network.list_urls()?.into_iter().map(|url| Box::pin(fetch_view(url)));
+    Ok(tokio::time::timeout(STATUS_TIMEOUT, select_ok(views)).await??.0.ready_nodes)
+}
+
+/// It refuses nothing, because a stolen key must be replaced whatever that costs.
+pub fn print_rotation_pause(membership: &Membership, rotation: &Rotation, ready_nodes: &[ReadyNode]) {
+    if is_finality_paused_by_rotation(membership, rotation, ready_nodes) {
+        print_progress!(
+            "warning: the other ready validators form no quorum, so finality pauses from this rotation until validator {} \
+             restarts with the new key. To avoid the pause, first run a node with that key as an observer",
+            rotation.validator
+        );
+    }
 }

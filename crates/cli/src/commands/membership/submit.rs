@@ -11,6 +11,7 @@ use qledger_node::admin::{AdminClient, AdminStatus};
 use qledger_schema::NodeState;
 use qledger_types::{ApprovedChange, Change, ChangeAction, Hash, Membership, Operation};
 
+use super::checks::print_rotation_pause;
 use super::file::read_operation;
 use super::sign_approval;
 use crate::output::{UNKNOWN_OUTCOME_STATUS, print_line, print_progress};
@@ -64,6 +65,9 @@ fn record_operation(admin: &AdminClient, mut operation: Operation, timeout_secon
     }
     if !is_sequence_used(&status.membership, &operation) {
         remove_foreign_approvals(&status.membership, &mut operation);
+        if let Operation::Rotation(rotation) | Operation::ProvedRotation { rotation, .. } = &operation {
+            print_rotation_pause(&status.membership, rotation, &status.ready_nodes);
+        }
         admin.submit_operation(operation.clone())?;
     }
     while !is_sequence_used(&status.membership, &operation) {

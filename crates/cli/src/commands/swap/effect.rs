@@ -6,40 +6,11 @@ use anyhow::{Result, ensure};
 use qledger_quorum::{VoterModel, list_implementation_stakes};
 use qledger_types::{ImplementationId, Membership, SwapState, ValidatorId};
 
+use super::availability::Availability;
 use crate::output::{format_share, print_line, print_progress};
 
 /// The new implementation of each swapped validator.
 pub type Targets = BTreeMap<ValidatorId, ImplementationId>;
-
-#[derive(Debug, thiserror::Error)]
-pub enum UnavailableValidators {
-    #[error(
-        "this swap would halt finality, because validators {0:?} are disconnected or do not vote. Nothing was swapped. Choose \
-     another --to, or add --allow-no-quorum"
-    )]
-    Known(Vec<ValidatorId>),
-    #[error(
-        "this swap might halt finality: no listed node knows which validators vote, because each is syncing, stalled, \
-         isolated, or an observer that does not reach every validator. Nothing was swapped. List the API of a live \
-         validator, or add --allow-no-quorum"
-    )]
-    Unknown,
-}
-
-/// Refuses the swap after which a chain that finalizes blocks would need validators that are not `available`.
-pub fn check_finality_continues(
-    model: &VoterModel,
-    targets: &Targets,
-    available: &BTreeSet<ValidatorId>,
-) -> Result<()> {
-    let swapped = model.apply_swaps(targets.clone());
-    let voters = available.iter().chain(targets.keys()).copied().collect();
-    if model.can_form_quorum(available) && swapped.is_quorum_possible() && !swapped.can_form_quorum(&voters) {
-        let ids = model.recorded.list_active().map(|(id, _)| id);
-        return Err(UnavailableValidators::Known(ids.filter(|id| !voters.contains(id)).collect()).into());
-    }
-    Ok(())
-}
 
 /// Refuses the swap that makes a quorum impossible. Once it is impossible, any swap may be a step of the recovery.
 pub fn check_quorum_remains(model: &VoterModel, targets: &Targets, allow_no_quorum: bool) -> Result<()> {
@@ -62,18 +33,22 @@ pub fn check_quorum_remains(model: &VoterModel, targets: &Targets, allow_no_quor
     Ok(())
 }
 
-/// The connected validators that are swapped or already run an implementation that nobody leaves.
-fn list_agreeing_voters(current: &Membership, connected: &[ValidatorId], targets: &Targets) -> BTreeSet<ValidatorId> {
+/// Those of `voters` that are swapped or already run an implementation that nobody leaves.
+fn list_agreeing_voters(
+    current: &Membership,
+    mut voters: BTreeSet<ValidatorId>,
+    targets: &Targets,
+) -> BTreeSet<ValidatorId> {
     let get_implementation = |id: &ValidatorId| current.get_active(*id).map(|validator| validator.implementation);
     let abandoned: BTreeSet<_> = targets.keys().map(get_implementation).collect();
-    let connected = connected.iter().copied();
-    connected.filter(|id| !abandoned.contains(&get_implementation(id))).chain(targets.keys().copied()).collect()
+    voters.retain(|id| targets.contains_key(id) || !abandoned.contains(&get_implementation(id)));
+    voters
 }
 
 pub fn print_effect(
     model: &VoterModel,
     states: &[SwapState],
-    connected: &[ValidatorId],
+    availability: &Availability,
     targets: &Targets,
     suggested: &Targets,
 ) {
@@ -85,10 +60,13 @@ pub fn print_effect(
         print_line!("{name:<14}  {:>9}  {:>14}", format_share(before, total_stake), format_share(after, total_stake));
     }
 
-    let voters = list_agreeing_voters(current, connected, targets);
+    let voters = list_agreeing_voters(current, availability.list_voters(model, states, targets), targets);
     let evaluation = swapped.evaluate_quorum(&voters);
     let format_verdict = |holds| if holds { "holds" } else { "FAILS" };
-    print_line!("\nIf the swapped validators agree with the connected validators of the other implementations:");
+    let assumption = if availability.is_known() { "" } else { ", and all vote, which no listed node knows" };
+    print_line!(
+        "\nIf the swapped validators agree with the voting validators of the other implementations{assumption}:"
+    );
     print_line!(
         "  Q1 {}: {} of the stake votes, and over 2/3 must",
         format_verdict(evaluation.has_supermajority),

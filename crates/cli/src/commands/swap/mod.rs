@@ -1,5 +1,6 @@
 //! `qledger swap`.
 
+mod availability;
 mod declaration;
 mod effect;
 mod nodes;
@@ -9,22 +10,26 @@ mod target;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use qledger_node::admin::ProgramReplacement;
 use qledger_quorum::VoterModel;
 use qledger_registry::{READINESS_POLL_INTERVAL, READINESS_TIMEOUT};
-use qledger_types::{Declaration, ImplementationId, NodeState, Signed, ValidatorId};
+use qledger_types::{Declaration, ImplementationId, Signed, ValidatorId};
 
+use self::availability::UnavailableValidators;
 use self::declaration::{SignArguments, read_declaration, sign_offline};
-use self::effect::{Targets, UnavailableValidators, check_finality_continues, check_quorum_remains, print_effect};
+use self::effect::{Targets, check_quorum_remains, print_effect};
 use self::nodes::{Node, Selection, select_nodes};
 use self::standing::{StandingArguments, print_standing_swap};
 use self::target::TargetPolicy;
 use super::executor::resolve_program;
 use crate::connection::{NetworkArguments, run_async};
 use crate::output::{UNKNOWN_OUTCOME_STATUS, convert_to_exit_code, print_line, print_progress};
+
+/// How long a refusal waits for a swapped validator to catch up.
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 #[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
@@ -92,20 +97,22 @@ pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
     }
     let has_signer = arguments.operator_key.is_some() || arguments.declaration.is_some();
     let uses_api = arguments.config.is_none() && (has_signer || arguments.network.devnet.is_none());
-    let deadline = Instant::now() + READINESS_TIMEOUT;
+    let start_time = Instant::now();
+    let may_retry = |error: &UnavailableValidators| {
+        let is_swapped = matches!(error, UnavailableValidators::Swapped(_));
+        start_time.elapsed() < if is_swapped { CATCH_UP_TIMEOUT } else { READINESS_TIMEOUT }
+    };
     loop {
         match if uses_api { run_async(remote::swap_through_api(&arguments)) } else { swap_through_sockets(&arguments) }
         {
-            Err(error) if error.is::<UnavailableValidators>() && Instant::now() < deadline => {
-                std::thread::sleep(READINESS_POLL_INTERVAL)
-            }
+            Err(error) if error.downcast_ref().is_some_and(may_retry) => std::thread::sleep(READINESS_POLL_INTERVAL),
             outcome => return outcome,
         }
     }
 }
 
 fn swap_through_sockets(arguments: &Arguments) -> Result<ExitCode> {
-    let Selection { genesis, nodes, unreachable_count, view } = select_nodes(arguments)?;
+    let Selection { genesis, nodes, unreachable_count, view, availability } = select_nodes(arguments)?;
     let (names, states) = (&view.membership.implementations, &view.swap_states);
     let model = VoterModel::new(&view.membership, &view.declarations, states);
     let presigned = arguments.declaration.as_deref().map(|path| read_declaration(path, &nodes[0])).transpose()?;
@@ -133,15 +140,10 @@ fn swap_through_sockets(arguments: &Arguments) -> Result<ExitCode> {
         suggested.insert(node.validator, suggestion);
         targets.insert(node.validator, target);
     }
-    if !arguments.allow_no_quorum && view.state != NodeState::Halted && view.current_votes.results.len() <= 1 {
-        let connected = view.connected_validators.iter().copied().chain(view.validator);
-        check_finality_continues(
-            &model,
-            &targets,
-            &connected.filter(|id| !view.silent_validators.contains(id)).collect(),
-        )?;
+    if !arguments.allow_no_quorum {
+        availability.check_finality_continues(&model, states, &targets)?;
     }
-    print_effect(&model, states, &nodes[0].status.connected_validators, &targets, &suggested);
+    print_effect(&model, states, &availability, &targets, &suggested);
     check_quorum_remains(&model, &targets, arguments.allow_no_quorum)?;
     if arguments.dry_run {
         return Ok(ExitCode::SUCCESS);

@@ -15,6 +15,7 @@ use qledger_schema::ExecutorState;
 use qledger_types::{ChainVerifier, Declaration, Genesis, ImplementationId, Signable, Signed, ValidatorId};
 
 use super::Arguments;
+use super::availability::Availability;
 use super::declaration::{build_next_declaration, is_recorded};
 use super::target::select_validators;
 use crate::output::print_progress;
@@ -86,6 +87,8 @@ pub struct Selection {
     pub unreachable_count: usize,
     /// The status of the highest node, with each answering node's own swap.
     pub view: AdminStatus,
+    /// Of the highest node that knows it.
+    pub availability: Availability,
 }
 
 pub fn select_nodes(arguments: &Arguments) -> Result<Selection> {
@@ -103,6 +106,8 @@ pub fn select_nodes(arguments: &Arguments) -> Result<Selection> {
         }
     };
     let view = merge_views(&nodes)?;
+    let informed = nodes.iter().map(|node| &node.status).filter(|status| status.available_validators.is_some());
+    let availability = Availability::from_status(informed.max_by_key(|status| status.height).unwrap_or(&view));
     let membership = VoterModel::new(&view.membership, &view.declarations, &view.swap_states).build_membership();
     let selected = select_validators(arguments, &membership)?;
     let mut unreachable_count = 0;
@@ -114,7 +119,7 @@ pub fn select_nodes(arguments: &Arguments) -> Result<Selection> {
     }
     nodes.retain(|node| selected.contains(&node.validator));
     ensure!(!nodes.is_empty(), "no running validator matches --from and --validators");
-    Ok(Selection { genesis, nodes, unreachable_count, view })
+    Ok(Selection { genesis, nodes, unreachable_count, view, availability })
 }
 
 /// A node knows its own swap before the others do.

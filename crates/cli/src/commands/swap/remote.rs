@@ -12,8 +12,9 @@ use qledger_quorum::{VoterModel, verify_declaration};
 use qledger_schema::HaltReport;
 use qledger_types::{ChainVerifier, Declaration, Signable, Signed};
 
+use super::availability::Availability;
 use super::declaration::{build_next_declaration, is_recorded, read_declaration_file};
-use super::effect::{Targets, UnavailableValidators, check_finality_continues, check_quorum_remains, print_effect};
+use super::effect::{Targets, check_quorum_remains, print_effect};
 use super::target::{TargetPolicy, select_validators};
 use super::{Arguments, find_implementation, report_swaps};
 use crate::output::{UNKNOWN_OUTCOME_STATUS, print_line, print_progress};
@@ -62,16 +63,11 @@ pub async fn swap_through_api(arguments: &Arguments) -> Result<ExitCode> {
         }
     }
     ensure!(!targets.is_empty(), "no validator of this operator matches --from and --validators");
-    let unavailable = Vec::from_iter(
-        report.votes.missing_operators.iter().filter(|_| report.is_halted).flat_map(|entry| &entry.validators),
-    );
-    let connected = Vec::from_iter(current.list_active().map(|(id, _)| id).filter(|id| !unavailable.contains(&id)));
-    if !arguments.allow_no_quorum && !report.is_halted && report.votes.results.len() <= 1 {
-        ensure!(has_availability(&report), UnavailableValidators::Unknown);
-        let is_available = |id: &_| report.unavailable_operators.iter().all(|entry| !entry.validators.contains(id));
-        check_finality_continues(&model, &targets, &connected.iter().copied().filter(is_available).collect())?;
+    let availability = Availability::from_report(&report, &current);
+    if !arguments.allow_no_quorum {
+        availability.check_finality_continues(&model, states, &targets)?;
     }
-    print_effect(&model, states, &connected, &targets, &suggested);
+    print_effect(&model, states, &availability, &targets, &suggested);
     check_quorum_remains(&model, &targets, arguments.allow_no_quorum)?;
     if arguments.dry_run {
         return Ok(ExitCode::SUCCESS);
@@ -96,7 +92,6 @@ pub async fn swap_through_api(arguments: &Arguments) -> Result<ExitCode> {
     Ok(UNKNOWN_OUTCOME_STATUS.into())
 }
 
-/// `unavailable_operators` is also empty on a node that cannot observe the validators, where `margin_stake` is `None`.
 fn has_availability(report: &HaltReport) -> bool {
     report.is_halted || report.margin_stake.is_some()
 }

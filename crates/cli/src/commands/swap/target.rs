@@ -62,6 +62,15 @@ impl TargetPolicy<'_> {
             .or(best)
             .with_context(|| format!("validator {validator} has no default target; add --to"))?;
         let name = &self.recorded.implementations[usize::from(target)];
+        let standing = state.and_then(|state| state.declaration).filter(|swap| swap.is_standing() && target == current);
+        if let Some(running) =
+            standing.and_then(|swap| self.recorded.implementations.get(usize::from(swap.implementation)))
+        {
+            bail!(
+                "validator {validator} is registered with {name}, and runs {running} by a standing swap. To return to {name}, \
+                 name a patched build with --program. To keep {running}, use --to {running}"
+            );
+        }
         ensure!(
             target != current,
             "validator {validator} already runs {name}; name another implementation, or a build with --program"

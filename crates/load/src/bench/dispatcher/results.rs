@@ -74,7 +74,12 @@ impl Dispatcher {
                         .record_violation(|| format!("the new reference of row {row} has a result at height {height}"));
                 }
                 Outcome::Pending => pending_rows.push(row),
-                Outcome::Unknown | Outcome::Refused(Refusal::BacklogFull | Refusal::ExpiryTooFar) => {
+                Outcome::Unknown | Outcome::Refused(Refusal::BacklogFull) => failed_rows.push(row),
+                Outcome::Refused(Refusal::ExpiryTooFar) if self.exceeds_max_lifetime(row) => {
+                    self.record_result(row, TransferResult::Refused(Refusal::ExpiryTooFar), node)
+                }
+                Outcome::Refused(Refusal::ExpiryTooFar) => {
+                    self.run.expiry_refusals.notify_one();
                     failed_rows.push(row)
                 }
                 Outcome::Refused(refusal) if refusal.is_retryable() => {
@@ -89,6 +94,13 @@ impl Dispatcher {
             }
         }
         (pending_rows, failed_rows)
+    }
+
+    /// Whether every node would refuse the row's expiry, because the chain's limit was lowered after its signing.
+    fn exceeds_max_lifetime(&self, row: usize) -> bool {
+        let (height, max_lifetime) = (&self.run.network_height, &self.run.max_lifetime);
+        let max_expiry_height = height.load(Ordering::Relaxed).saturating_add(max_lifetime.load(Ordering::Relaxed));
+        self.transfers.get_transfer(row).is_some_and(|transfer| transfer.id.get_expiry_height() > max_expiry_height)
     }
 
     pub(super) fn handle_receipt(&mut self, height: Height, index: u32, receipt: &Receipt) {

@@ -1,0 +1,110 @@
+//! Which validators would vote after a swap, and whether a chain that finalizes blocks would continue with them.
+
+use std::collections::BTreeSet;
+
+use qledger_node::admin::AdminStatus;
+use qledger_quorum::VoterModel;
+use qledger_schema::HaltReport;
+use qledger_types::{Membership, SwapState, ValidatorId};
+
+use super::effect::Targets;
+
+/// Each cause can end by itself.
+#[derive(Debug, thiserror::Error)]
+pub enum UnavailableValidators {
+    #[error(
+        "this swap would halt finality, because validators {0:?} are disconnected or do not vote. Nothing was swapped. Choose \
+         another --to, or add --allow-no-quorum"
+    )]
+    Known(Vec<ValidatorId>),
+    #[error(
+        "this swap would halt finality, because validators {0:?} would not vote after their swap either: each is \
+         disconnected or behind, or has a fault of its signer or clock, which its status names. Nothing was swapped. Repair \
+         that first, or add --allow-no-quorum"
+    )]
+    Swapped(Vec<ValidatorId>),
+    #[error(
+        "this swap might halt finality: no listed node knows which validators vote, because each is syncing, stalled, \
+         isolated, or an observer that does not reach every validator. Nothing was swapped. Swap through the API of a live \
+         validator, or add --allow-no-quorum"
+    )]
+    Unknown,
+}
+
+/// One node's view of the validators.
+pub struct Availability {
+    is_halted: bool,
+    /// `None` if the node cannot know which validators vote.
+    validators: Option<BTreeSet<ValidatorId>>,
+    /// For each result at the height being decided, its prevoters.
+    prevoters: Vec<Vec<ValidatorId>>,
+}
+
+fn list_active_ids(membership: &Membership) -> BTreeSet<ValidatorId> {
+    membership.list_active().map(|(id, _)| id).collect()
+}
+
+impl Availability {
+    pub fn from_status(status: &AdminStatus) -> Self {
+        let prevoters = status.current_votes.results.iter().map(|support| support.validators.clone()).collect();
+        Self { is_halted: status.is_halted, validators: status.available_validators.clone(), prevoters }
+    }
+
+    /// `unavailable_operators` is also empty on a node that cannot observe the validators, where `margin_stake` is `None`.
+    pub fn from_report(report: &HaltReport, membership: &Membership) -> Self {
+        let unavailable = report.unavailable_operators.iter().flat_map(|entry| &entry.validators).copied().collect();
+        Self {
+            is_halted: report.is_halted,
+            validators: report.margin_stake.map(|_| &list_active_ids(membership) - &unavailable),
+            prevoters: report.votes.results.iter().map(|report| report.validators.clone()).collect(),
+        }
+    }
+
+    pub fn is_known(&self) -> bool {
+        self.validators.is_some()
+    }
+
+    /// The validators that vote, and those of `targets` that only their executor keeps from it. All, if that is unknown.
+    pub fn list_voters(&self, model: &VoterModel, states: &[SwapState], targets: &Targets) -> BTreeSet<ValidatorId> {
+        let repaired = states.iter().filter(|state| state.needs_only_swap && targets.contains_key(&state.validator));
+        let mut voters = self.validators.clone().unwrap_or_else(|| list_active_ids(model.recorded));
+        voters.extend(repaired.map(|state| state.validator));
+        voters
+    }
+
+    /// Also true before a node reports the halt, if too few validators vote or no result can get a quorum.
+    fn has_stopped(&self, model: &VoterModel) -> bool {
+        let voters = self.list_voters(model, &[], &Targets::new());
+        let undecided = &voters - &self.prevoters.iter().flatten().copied().collect();
+        let can_finalize = |ids: &Vec<_>| model.can_form_quorum(&undecided.iter().chain(ids).copied().collect());
+        self.is_halted
+            || !model.can_form_quorum(&voters)
+            || (self.prevoters.len() > 1 && !self.prevoters.iter().any(can_finalize))
+    }
+
+    /// Refuses the swap after which a chain that finalizes blocks might need validators that do not vote.
+    pub fn check_finality_continues(
+        &self,
+        model: &VoterModel,
+        states: &[SwapState],
+        targets: &Targets,
+    ) -> Result<(), UnavailableValidators> {
+        let (swapped, voters) = (model.apply_swaps(targets.clone()), self.list_voters(model, states, targets));
+        // A patched build of the same implementation moves no stake.
+        let moves_stake = swapped.build_membership() != model.build_membership();
+        if !moves_stake || self.has_stopped(model) || !swapped.is_quorum_possible() {
+            return Ok(());
+        }
+        if !self.is_known() {
+            return Err(UnavailableValidators::Unknown);
+        }
+        let selected = BTreeSet::from_iter(targets.keys().copied());
+        if swapped.can_form_quorum(&voters) {
+            Ok(())
+        } else if swapped.can_form_quorum(&(&voters | &selected)) {
+            Err(UnavailableValidators::Swapped(Vec::from_iter(&selected - &voters)))
+        } else {
+            Err(UnavailableValidators::Known(Vec::from_iter(&list_active_ids(model.recorded) - &voters)))
+        }
+    }
+}
