@@ -8,8 +8,12 @@
 
 **Done.** `swap` prints the margin before and after. The halt report names an operator whose swap ends the halt, and says so if swaps have left no possible quorum. Validators announce a swap at once (SW5), so two swaps escape the command's check only if each is sent before the other's check. The fault model states the figure. A rotation to a key that nobody holds, which no operator could undo, is refused (bug 704).
 
-**Open.** The halt itself, the simultaneous swaps, a swap of a validator that cannot vote for another reason, and the pause of a rotation.
+`swap` no longer assumes that the swapped validator votes. It counts one that does not vote only if that validator announces `needs_only_swap` (SW5), which costs
+one byte in `Status`. Such a refusal comes after 10 s, in which the validator may catch up. `membership rotate` and `submit` check whether the ready nodes keep a
+quorum, and otherwise name the pause and how to avoid it.
+
+**Open.** The halt itself, the simultaneous swaps, and the pause of a rotation, which is announced but not refused.
 
 **Options.** None was built. A refusal in the command stops no Byzantine operator, and would refuse the runbook's swap away from a faulty minority, which also lowers the margin. Leaving a silent validator out of its target's stake changes Q2, and two nodes could then count one certificate differently. A block rule against such declarations needs a new consensus version, and cannot tell a recovery from an attack. Refusing a rotation while the quorum needs that validator would keep a stolen key in use, and the 62% validator could never rotate.
 
-**Test.** `test_bug_703_report_names_a_swap_that_ends_the_halt` fails on 04284e4. `test_bug_703_swap_and_silence_of_a_small_validator_cause_no_halt` is an expected failure.
+**Test.** `test_bug_703_report_names_a_swap_that_ends_the_halt` fails on 04284e4. `test_bug_703_swap_and_silence_of_a_small_validator_cause_no_halt` is an expected failure. The file's other tests cover a swapped validator that cannot vote, and the rotation.

@@ -7,6 +7,6 @@ A model tester found it in the fix of bug 602. `swap` exited with 0 while the si
 **Fix.** A node's status lists its own swap only once the signer has synced it. `swap` waits for that, through the socket as through the API, and otherwise exits with 3 and names the standby.
 The node still keeps the swap, and hands it over when it gets the signer. Passing it through a signer that serves another node was rejected, because that signer may be down too.
 
-**Test.** `test_bug_861_*` in `testing/regressions`.
+**Test.** `test_bug_861_*` in `testing/regressions`, through the socket and through the API.
 
 **Cost.** `swap --config` waits for one sync of the signer, or 10 s without one. Until the signer has the swap, the node refuses one to another target.

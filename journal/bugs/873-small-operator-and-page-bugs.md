@@ -1,6 +1,6 @@
 # Bug 873: Small bugs of the operators' tools and the status page
 
-**Open in part.** Model testers saw each once on 04284e4, or found it by reading.
+Model testers saw each once on 04284e4, or found it by reading.
 
 | How it showed | Cause | Fix |
 |---|---|---|
@@ -17,9 +17,13 @@
 | An observer's page said that there had been no dispute, and a wiped node's that the network was at height 0 | Unknown was shown as none | It says that they are unknown |
 | The rate stayed after a change to a monitoring token | The page kept its blocks | It drops them |
 | Two joined sentences, and a parser's error for a large account id | | Both have their own text |
+| `bench` left its transfers unresolved after the chain's lifetime was lowered | It kept its first lifetime, and resent a refused expiry without end | It reads the rules again after such a refusal. A transfer above the new limit is `refused` |
+| During a standing swap, `swap --to` the registered implementation said that it already runs | The message lacked that case | It names the standing swap, and both ways to end it |
+| Just after a swap, the halt report and the page advised the opposite swap | The steps used prevotes of the former executor | They omit those, and say that the new executors have no result yet |
+| Two cards gave one implementation different stakes | Q2 counts a swap only for the result that its validator voted for | A figure that differs between the cards is labelled as that result's, and not as the stake |
 
-**Open.** The README lists four. A lookup of a disputed id says that it "may be mistyped, or pending at another node", which is true.
+A lookup of a disputed id says that it "may be mistyped, or pending at another node", which is true.
 
-**Test.** `test_bug_873_small_operator_and_page_bugs.py`, whose test of `bench` is an expected failure, `test_page_states_nothing_that_it_cannot_know`, and `test_operator_scenario.py`. The other changes of texts, and that of the rate, have no test.
+**Test.** `test_bug_873_small_operator_and_page_bugs.py`, `test_bug_873_*` in `crates/api/tests/api/halt.rs` and `testing/web`, `test_page_states_nothing_that_it_cannot_know`, and `test_operator_scenario.py`. The other changes of texts, and that of the rate, have no test.
 
 **Cost.** `membership list` sends one more request to each listed node.
