@@ -5,6 +5,8 @@ A model tester found it in the fix of bug 602. `swap` exited with 0 while the si
 **Cause.** A node listed its own swap before its signer had it. Without the signer it reaches no peer, so nobody else could learn it.
 
 **Fix.** A node's status lists its own swap only once the signer has synced it. `swap` waits for that, through the socket as through the API, and otherwise exits with 3 and names the standby.
+The first fix missed that a node stays in the mesh for 4 s without its signer, and announced the swap there: through a peer's API, `swap` still exited with 0.
+The announcement now waits for the signer too.
 The node still keeps the swap, and hands it over when it gets the signer. Passing it through a signer that serves another node was rejected, because that signer may be down too.
 
 **Test.** `test_bug_861_*` in `testing/regressions`, through the socket and through the API.

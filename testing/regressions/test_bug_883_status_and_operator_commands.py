@@ -52,7 +52,9 @@ def test_bug_883_node_without_a_checkpoint_names_that_problem():
 def test_bug_883_validator_whose_executor_fails_at_every_block_is_not_voting():
     with Cluster() as cluster:
         wrap_tree_executor(cluster, CRASHING_SOURCE)
-        cluster.start_nodes(0, 1, 3)
+        cluster.start_nodes(*cluster.indexes)
+        cluster.wait_for_height(3, *cluster.indexes)
+        cluster.stop_processes(2)
         assert poll_for_problem(cluster, 3, "its executor keeps failing")
         for _ in range(30):
             assert not cluster.get_status(3, "is_voting")

@@ -58,9 +58,11 @@ def test_bug_889_joiner_with_a_wrong_clock_is_not_ready_after_its_start():
 
 def test_bug_889_validator_whose_clock_delays_each_prevote_is_not_ready():
     with Cluster(interval_ms=300) as cluster:
-        cluster.start_nodes(0, 1)
+        cluster.start_nodes(0, 1, 2)
         cluster.start_nodes(3, environment=build_fixed_clock_environment("-1.5s"))
-        cluster.wait_for_height(1, 0)
+        cluster.wait_for_height(3, *cluster.indexes)
+        cluster.stop_processes(2)
+        cluster.wait_for_blocks(0, 12)
         assert poll_until(lambda: "its clock is wrong" in str(cluster.get_status(3, "problem")), 60)
         assert not cluster.is_ready(3)
         assert cluster.is_ready(1)

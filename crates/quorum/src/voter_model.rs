@@ -56,6 +56,19 @@ impl<'a> VoterModel<'a> {
         evaluate_quorum(self.recorded, validators.iter().map(|id| self.get_voter(*id)))
     }
 
+    /// Like [`Self::evaluate_quorum`], but a quorum must also remain once a block has recorded the swaps. From then on, a
+    /// swapped validator raises its target's threshold even if it does not vote.
+    pub fn evaluate_lasting_quorum(&self, validators: &BTreeSet<ValidatorId>) -> Evaluation {
+        let evaluation = self.evaluate_quorum(validators);
+        if !evaluation.is_quorum() {
+            return evaluation;
+        }
+        let get_later_voter = |id: &ValidatorId| {
+            Some(self.get_voter(*id)).filter(|voter| voter.is_standing).unwrap_or(Voter::assume_best_case(*id))
+        };
+        evaluate_quorum(&self.build_membership(), validators.iter().map(get_later_voter))
+    }
+
     pub fn can_form_quorum(&self, validators: &BTreeSet<ValidatorId>) -> bool {
         self.evaluate_quorum(validators).is_quorum()
     }

@@ -104,9 +104,6 @@ fn list_swap_states(replica: &Replica) -> Vec<SwapState> {
         Some(SwapState { needs_only_swap: state.needs_only_swap && is_following, ..state })
     });
     let mut states = Vec::from_iter(announced.chain(replica.build_swap_state()));
-    for state in &mut states {
-        state.declaration = state.declaration.and_then(|declaration| select_confirmed_swap(replica, declaration));
-    }
     states.sort_unstable_by_key(|state| state.validator);
     states
 }
@@ -118,19 +115,9 @@ fn list_pending_declarations(replica: &Replica, states: &[SwapState]) -> Vec<Dec
     let declarations = replica
         .evidence
         .list_declarations()
-        .filter_map(|declaration| select_confirmed_swap(replica, declaration))
+        .filter_map(|declaration| replica.select_confirmed_swap(declaration))
         .chain(later);
     BTreeMap::from_iter(declarations.map(|declaration| (declaration.validator, declaration))).into_values().collect()
-}
-
-/// Replaces the own swap by the previous one until the signer has synced it, because a standby would vote without it.
-fn select_confirmed_swap(replica: &Replica, declaration: Declaration) -> Option<Declaration> {
-    let Replica { context, execution, signer, .. } = replica;
-    if execution.get_own_declaration(context).is_none_or(|own| own.content != declaration) {
-        return Some(declaration);
-    }
-    let recorded_sequence = context.get_membership().get_active(declaration.validator)?.declaration_sequence;
-    signer.stored_declaration.filter(|stored| stored.sequence > recorded_sequence)
 }
 
 fn collect_sorted<T: Ord>(items: impl Iterator<Item = T>) -> Vec<T> {

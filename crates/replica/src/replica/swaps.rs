@@ -15,13 +15,26 @@ impl Replica {
     pub(crate) fn build_swap_state(&self) -> Option<SwapState> {
         let state = SwapState {
             validator: self.context.validator?,
-            declaration: self.execution.get_vote_declaration(&self.context).map(|declaration| declaration.content),
+            declaration: self
+                .execution
+                .get_vote_declaration(&self.context)
+                .and_then(|declaration| self.select_confirmed_swap(declaration.content)),
             contradicted: self.contradictions.list_contradicted().collect(),
             unusable: self.execution.list_unusable(&self.context),
             needs_only_swap: crate::availability::needs_only_swap(self),
         };
         (state.declaration.is_some() || state.contradicted.0 != 0 || state.unusable.0 != 0 || state.needs_only_swap)
             .then_some(state)
+    }
+
+    /// Replaces the own swap by the previous one until the signer has synced it, because a standby would vote without it.
+    pub(crate) fn select_confirmed_swap(&self, declaration: Declaration) -> Option<Declaration> {
+        let Self { context, execution, signer, .. } = self;
+        if execution.get_own_declaration(context).is_none_or(|own| own.content != declaration) {
+            return Some(declaration);
+        }
+        let recorded_sequence = context.get_membership().get_active(declaration.validator)?.declaration_sequence;
+        signer.stored_declaration.filter(|stored| stored.sequence > recorded_sequence)
     }
 
     /// Only a declaration that `is_local`, rather than from a peer, may take two hops.

@@ -103,15 +103,12 @@ fn test_bug_883_status_names_batches_that_two_rounds_have_lacked() {
     let mut fixture = Fixture::boot_validator(2, Options::default());
     fixture.complete_recovery();
     let cut = vec![LaneCut { lane: 3, tip: LaneTip { sequence: 1, hash: Hash([1; 32]) } }];
-    let mut errors = Vec::new();
-    for round in 2..20 {
-        if select_proposer(&fixture.tip.registry, 1, round) != 2 && errors.len() < 2 {
-            fixture.enter_round(round);
-            let body = Body { cut: cut.clone(), operations: Vec::new(), transaction_count: None };
-            fixture.deliver_proposal(&build_block(&fixture.tip, round, BOOT_UNIX_MS, body));
-            fixture.enter_round(round + 1);
-            errors.push(fixture.get_status().voting_error);
-        }
+    // The replica's own proposal would have no batches.
+    let rounds = Vec::from_iter((2..20).filter(|round| select_proposer(&fixture.tip.registry, 1, *round) != 2).take(3));
+    for (round, expected_error) in rounds.into_iter().zip([None, None, Some(VotingError::MissingBatches)]) {
+        fixture.enter_round(round);
+        assert_eq!(fixture.get_status().voting_error, expected_error, "round {round}");
+        let body = Body { cut: cut.clone(), operations: Vec::new(), transaction_count: None };
+        fixture.deliver_proposal(&build_block(&fixture.tip, round, BOOT_UNIX_MS, body));
     }
-    assert_eq!(errors, [None, Some(VotingError::MissingBatches)]);
 }

@@ -99,9 +99,9 @@ impl Availability {
             return Err(UnavailableValidators::Unknown);
         }
         let selected = BTreeSet::from_iter(targets.keys().copied());
-        if swapped.can_form_quorum(&voters) {
+        if swapped.evaluate_lasting_quorum(&voters).is_quorum() {
             Ok(())
-        } else if swapped.can_form_quorum(&(&voters | &selected)) {
+        } else if swapped.evaluate_lasting_quorum(&(&voters | &selected)).is_quorum() {
             Err(UnavailableValidators::Swapped(Vec::from_iter(&selected - &voters)))
         } else {
             Err(UnavailableValidators::Known(Vec::from_iter(&list_active_ids(model.recorded) - &voters)))

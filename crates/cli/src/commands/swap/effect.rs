@@ -61,7 +61,7 @@ pub fn print_effect(
     }
 
     let voters = list_agreeing_voters(current, availability.list_voters(model, states, targets), targets);
-    let evaluation = swapped.evaluate_quorum(&voters);
+    let evaluation = swapped.evaluate_lasting_quorum(&voters);
     let format_verdict = |holds| if holds { "holds" } else { "FAILS" };
     let assumption = if availability.is_known() { "" } else { ", and all vote, which no listed node knows" };
     print_line!(
