@@ -40,12 +40,36 @@ Model testers and reviewers found them, on 04284e4 and in the fixes since.
 
 **Cost.** The recovery in its test takes 2.9 s instead of 13 s (measured). A start needs about 32 threads beyond its pools. A small call whose steps together exceed the timeout now fails.
 
+## Fixed in the status, the alerts and the operators' commands
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| One unsigned `Diagnosis` gave an observer the cause `dispute` | Any one counted | Their senders must hold a third of the stake |
+| One false prevote did so at a validator, and the report advised a swap | Any two results counted | They are the cause only if a quorum needs the differing voters. Otherwise the steps omit those |
+| A halt for missing batches showed as `missing_votes`, with `is_voting` true | The status lacked that fact | After two rounds without a block's batches, the node has a `problem`. If a quorum could vote, the cause is `missing_batches` |
+| `is_voting` alternated while an executor failed at every block | It was true between the restarts | It is false from the second failure until a result. In a halt, neither case fails `/health/ready` |
+| A standby said that its signer does not answer | Only the log had the signer's refusal | The status and `/health/ready` name the standby |
+| A node without a usable checkpoint had no `problem` | Only a replica's status gave one | The search for a checkpoint is one |
+| `swap` said "Q2 holds" for a validator that is behind | It counted every swapped validator, and ignored that a recorded swap raises the threshold | See [bug 703](703-swap-lowers-halt-margin.md) |
+| A program that hung at `hello` passed `swap --dry-run` for 28 s | It was usable until its check failed, and the checks ran in sequence | They run concurrently, also for an importing cross-check. A program is unusable after 0.5 s without an answer, so the gap is under 1 s after the replica's start |
+| `node rejoin` exited with 1 just after a start | It asked for the status once | It waits two minutes for the status, and 5 s for the socket |
+| No alert covered free inodes, or a stalled first backfill, which was not logged | No metrics | `QledgerInodesAlmostExhausted`, `QledgerBackfillStalled`, and a log line with the height |
+| A full disk during a checkpoint gave no advice, and a cross-device rename advised freeing space | One text for each kind of error | The advice follows the system's error |
+
+[Bug 889](889-joiner-with-slow-clock-counts-as-ready.md) has two cases of wrong clocks.
+
+**Tests.** `testing/regressions/test_bug_883_status_and_operator_commands.py`, `deploy/alerts-test.yml`, and `test_bug_883_*` in `crates/api`, `crates/replica` and `crates/storage`.
+
+**Cost.** None measured. An importing cross-check's program starts once more. Earlier commands cannot parse the new cause.
+
 ## Not defects
 
 | Report | Finding |
 |---|---|
 | HTTP/2 connections hold 4 MiB of unread bodies each | Every handler first reads its body, against `max_request_bytes`, or drops it. 100 connections sent 266 MiB at once to each of 7 targets, with and without a token. Anonymous memory grew by at most 6 MiB, and by 27 MiB for submissions with a budget of 8 MiB (measured, one run) |
 | A node without space for an import stays up without voting | It names the file and the cause, serves its peers, and votes once there is space, which is tested. Stopping would help nobody |
+| `audit` of a data directory starts at height 1 whatever `--from-height` is | Only an archive has checkpoints for it. The guide and the command say so, which is tested |
+| A stalled block fetch is logged only at the debug level | A node that catches up warns about each validator that does not send a claimed block. Only backfill lacked a line |
 | A rotation to an empty directory abstains while another validator is down | The key may have signed from a lost directory since it took effect, and nothing distinguishes the two cases. The operator guide says how to avoid it |
 | A stopped client of 04284e4 that holds the lock fails newer clients | It writes without comparing, so it could replace a head that they stored meanwhile by a lower one. They refuse instead (K2) |
 
@@ -56,8 +80,6 @@ These have no expected-failure test. "Run" means that a tester saw it, often onc
 
 | Nodes | Evidence |
 |---|---|
-| When a needed validator's clock becomes 8 to 9 s off, the first block takes 63 to 75 s. Later ones take about the offset | Run |
-| A validator whose clock is 1.7 s behind stays ready. While it was needed, 6 blocks came in 12 s instead of 40 | Run |
 | A jailed validator's second offence of one kind is never recorded, nor one at or below a pardon. That falls short of P5 | Read |
 | `account_openings_per_hour` gives each node's burst to simultaneous openings. An exact limit needs a consensus rule | Read |
 
@@ -65,18 +87,6 @@ These have no expected-failure test. "Run" means that a tester saw it, often onc
 |---|---|
 | A retry of a bulk or group with a rotated key waits while a node is down. A timeout discards the transitions that a client has verified. Storing them before a survey has ended would let one node with former keys fix a false history | Earlier |
 
-| Operators | Evidence |
-|---|---|
-| `audit` of a data directory starts at height 1 whatever `--from-height` is, because only an archive has checkpoints for it. The command and its help now say so, which is tested | Run |
-| One unsigned `Diagnosis` gives an observer the halt cause `dispute`, and one false prevote does so at a validator. Missing batches show as `missing_votes` or `dispute` | Read |
-| A standby reports that its signer does not answer, although the signer has refused it as busy | Run |
-| A node without a usable checkpoint shows `syncing` and no `problem`. `is_voting` stays true while executors fail for a missing batch | Earlier |
-| `swap` says "Q2 holds" for a validator that is behind | Earlier |
-| A program that hangs at `hello` passes `swap --dry-run` through the API until its check times out, 28 s after the start | Run |
-| `node rejoin` just after a start exits with 1 instead of waiting | Run |
-| No alert covers free inodes, or blocks that a node has lacked since it was first live. A stalled block fetch is logged only at the debug level | Read |
-| A full disk during a checkpoint gives no advice, and "Invalid cross-device link" advises freeing space | Earlier |
-
 The files of bugs [857](857-rotation-drops-backlog-of-returning-successors.md), [858](858-abandon-block-refuses-signer-ahead.md),
 [860](860-rolling-upgrade-halts-chain.md) and [861](861-standby-loses-reported-swap.md) have their remaining limits.
-The former owner's restart in 857 has only a protocol test, and 861 has no test of the API with a stopped signer.
+The former owner's restart in 857 has only a protocol test.

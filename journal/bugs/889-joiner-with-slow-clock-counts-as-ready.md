@@ -22,4 +22,7 @@ limit would shorten the first block further, but one silent validator would then
 
 **Tests.** `test_bug_889_*` in `testing/regressions`, `testing/simulator/tests/scripted_faults.rs` and `crates/replica/src/clock_check.rs`.
 
-**Cost.** A joiner is ready two blocks later, and not while most blocks reach it over 2 s after their time. A validator that has just restarted still counts as ready for four blocks.
+**Cost.** A joiner is ready two blocks later, and not while most blocks reach it over 2 s after their time.
+
+**Open.** A validator that has just restarted counts as ready for four blocks, which has an expected-failure test. It cannot deny `can_vote` without samples,
+because a network that starts or is halted has none.

@@ -7,6 +7,7 @@ import pytest
 from cluster import Cluster
 from polling import poll_until, wait_for_value
 from process_faults import build_fixed_clock_environment
+from regression import check_regression, mark_known_bug
 
 JOINER = 4
 
@@ -66,3 +67,16 @@ def test_bug_889_validator_whose_clock_delays_each_prevote_is_not_ready():
         assert poll_until(lambda: "its clock is wrong" in str(cluster.get_status(3, "problem")), 60)
         assert not cluster.is_ready(3)
         assert cluster.is_ready(1)
+
+
+@mark_known_bug(889)
+def test_bug_889_validator_with_a_wrong_clock_is_not_ready_after_its_restart():
+    with Cluster(interval_ms=1000) as cluster:
+        cluster.start_network()
+        cluster.stop_processes(3)
+        key, last_height = cluster.run_command("key show nodes/3/validator.key"), cluster.get_height() + 6
+        cluster.start_nodes(3, environment=build_fixed_clock_environment("+60s"))
+        while (view := cluster.wait_for_json(0, "/v1/membership/readiness?min_height=0"))["height"] < last_height:
+            with check_regression():
+                assert key not in [node["key"] for node in view["ready_nodes"]]
+            time.sleep(0.1)
