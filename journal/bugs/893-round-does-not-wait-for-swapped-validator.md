@@ -6,6 +6,8 @@ The simulator found it with its slow executors, in seeds 100,006,662, 100,010,77
 
 **Cause.** A round waits only while the missing prevotes could form a quorum (C15). It counted each for its validator's registered implementation, and no block records a swap in a halt.
 
-**State.** Open. The missing prevotes must count for the swaps that their validators have announced.
+**Fix.** The missing prevotes count both without and with the swaps that their validators announce (SW5). A false claim can only lengthen a wait, within the limit of the extension.
+
+**Cost.** One more evaluation of the quorum rule in a round that cannot reach a quorum.
 
 **Test.** `test_bug_893_*` in `testing/simulator/tests/extended_faults.rs`, seen to fail.

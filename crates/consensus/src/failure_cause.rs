@@ -28,7 +28,7 @@ impl FailureCause {
         was_proposal_overdue: bool,
         is_proposer_silent: bool,
     ) -> Self {
-        if votes.is_deadlocked(|validator| environment.is_available(validator)) {
+        if votes.is_deadlocked(environment) {
             return Self::Dispute;
         }
         let Some(proposal) = votes.get_proposal(votes.get_round()) else {

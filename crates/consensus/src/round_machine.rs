@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use qledger_quorum::is_at_least_one_third;
 use qledger_types::{
-    Certificate, Choice, ExecutionResult, Hash, ImplementationSet, LaneCut, Lock, Phase, Round, RoundCertificate,
-    ValidatorId, Value,
+    Certificate, Choice, Declaration, ExecutionResult, Hash, ImplementationSet, LaneCut, Lock, Phase, Round,
+    RoundCertificate, ValidatorId, Value,
 };
 
 use crate::proposal_delays::ProposalDelays;
@@ -52,6 +52,8 @@ pub trait Environment {
     fn has_batch(&self, cut: &LaneCut) -> bool;
     /// Whether `validator` is connected and has not reported `diverged`.
     fn is_available(&self, validator: ValidatorId) -> bool;
+    /// The swap that the next vote of `validator` carries, by its own unsigned claim.
+    fn get_announced_swap(&self, validator: ValidatorId) -> Option<Declaration>;
 }
 
 /// What the signer would sign in the current round.
@@ -188,7 +190,7 @@ impl RoundMachine {
         certificate: Arc<RoundCertificate>,
     ) -> bool {
         let now_ms = environment.get_monotonic_ms();
-        let is_deadlocked = votes.is_deadlocked(|validator| environment.is_available(validator));
+        let is_deadlocked = votes.is_deadlocked(environment);
         // A proposal that was awaited in vain counts with that wait, so that the median rises if most are that late.
         if self.compute_overdue_time_ms().is_some_and(|time_ms| now_ms >= time_ms) {
             self.record_proposal_delay(now_ms);
@@ -408,7 +410,8 @@ impl<E: Environment> Step<'_, E> {
         }
         let round = self.votes.get_round();
         let is_awaited = |id| self.environment.is_available(id) && self.votes.get_timeout(round, id).is_none();
-        if self.votes.get_proposed_block(round).is_none() || !self.votes.can_reach_quorum(is_awaited) {
+        if self.votes.get_proposed_block(round).is_none() || !self.votes.can_reach_quorum(self.environment, is_awaited)
+        {
             return true;
         }
         let extension_ms = self.machine.compute_extension_ms(self.machine.extension);

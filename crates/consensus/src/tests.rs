@@ -27,6 +27,7 @@ struct TestEnvironment {
     now_ms: u64,
     block_status: BlockStatus,
     unavailable_ids: Vec<ValidatorId>,
+    announced_swap: Option<Declaration>,
 }
 
 impl Environment for TestEnvironment {
@@ -48,6 +49,10 @@ impl Environment for TestEnvironment {
 
     fn has_batch(&self, _: &LaneCut) -> bool {
         true
+    }
+
+    fn get_announced_swap(&self, validator: ValidatorId) -> Option<Declaration> {
+        self.announced_swap.filter(|swap| swap.validator == validator)
     }
 
     fn is_available(&self, validator: ValidatorId) -> bool {
@@ -74,7 +79,7 @@ impl Fixture {
         Self {
             machine: RoundMachine::new(TIMEOUTS),
             votes: VoteKeeper::new(1, membership),
-            environment: TestEnvironment { now_ms: 0, block_status, unavailable_ids: Vec::new() },
+            environment: TestEnvironment { now_ms: 0, block_status, unavailable_ids: Vec::new(), announced_swap: None },
             role: Role::Voting { lock: None },
         }
     }

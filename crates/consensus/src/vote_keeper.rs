@@ -10,7 +10,7 @@ use qledger_types::{
 };
 
 use crate::round_votes::{PhaseCount, RoundVotes};
-use crate::{Tally, get_stake};
+use crate::{Environment, Tally, get_stake};
 
 /// Earlier rounds are pruned, so that a long halt needs constant memory. Their certificates remain.
 pub const RETAINED_ROUND_COUNT: Round = 4;
@@ -310,24 +310,38 @@ impl VoteKeeper {
     }
 
     /// C15: whether the current round has a dispute in which no result could reach Q1 and Q2, even with the prevotes of
-    /// all other validators that satisfy `is_available`. Q3 is left out, because a slow cross-check can still supply it.
-    pub(crate) fn is_deadlocked(&self, is_available: impl Fn(ValidatorId) -> bool) -> bool {
+    /// all other validators that are available. Q3 is left out, because a slow cross-check can still supply it.
+    pub(crate) fn is_deadlocked(&self, environment: &impl Environment) -> bool {
         let Some(prevotes) = self.get_tally(self.get_round(), Phase::Prevote) else { return false };
-        self.find_supermajority_block(prevotes).is_some() && !self.can_reach_quorum(is_available)
+        self.find_supermajority_block(prevotes).is_some()
+            && !self.can_reach_quorum(environment, |id| environment.is_available(id))
     }
 
     /// Whether a result could reach Q1 and Q2 in the current round, with the missing prevotes that satisfy `is_awaited`.
-    pub(crate) fn can_reach_quorum(&self, is_awaited: impl Fn(ValidatorId) -> bool) -> bool {
+    /// They count both without and with their announced swaps, so that a false claim shortens no wait.
+    pub(crate) fn can_reach_quorum(
+        &self,
+        environment: &impl Environment,
+        is_awaited: impl Fn(ValidatorId) -> bool,
+    ) -> bool {
         let Some(prevotes) = self.get_tally(self.get_round(), Phase::Prevote) else { return false };
         let active = self.membership.list_active().map(|(id, _)| id);
         let awaited = active.filter(|id| prevotes.get_vote(*id).is_none() && is_awaited(*id));
-        let awaited = awaited.map(Voter::assume_best_case);
-        // `None` is a result that nobody has prevoted yet.
-        prevotes.list_values().map(Some).chain([None]).any(|value| {
-            let voters = value.into_iter().flat_map(|value| prevotes.list_voters(value));
-            let evaluation = evaluate_quorum(&self.membership, voters.chain(awaited.clone()));
-            evaluation.has_supermajority && evaluation.has_diversity
-        })
+        let implementation_count = self.membership.implementations.len();
+        let find_swap = |id| {
+            environment.get_announced_swap(id).filter(|swap| usize::from(swap.implementation) < implementation_count)
+        };
+        let can_reach = |with_swaps: bool| {
+            let awaited =
+                awaited.clone().map(|id| Voter::assume_declared(id, with_swaps.then(|| find_swap(id)).flatten()));
+            // `None` is a result that nobody has prevoted yet.
+            prevotes.list_values().map(Some).chain([None]).any(|value| {
+                let voters = value.into_iter().flat_map(|value| prevotes.list_voters(value));
+                let evaluation = evaluate_quorum(&self.membership, voters.chain(awaited.clone()));
+                evaluation.has_supermajority && evaluation.has_diversity
+            })
+        };
+        can_reach(false) || can_reach(true)
     }
 
     /// Enters the round after the verified `certificate`, and drops the rounds and blocks that it does not need.

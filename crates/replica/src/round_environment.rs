@@ -1,7 +1,7 @@
 //! The read-only view of clocks, peers and execution results that the round machine decides on.
 
 use qledger_consensus::{BlockStatus, Environment};
-use qledger_types::{Hash, LaneCut, ValidatorId};
+use qledger_types::{Declaration, Hash, LaneCut, ValidatorId};
 
 use crate::context::Context;
 use crate::execution::Execution;
@@ -32,6 +32,13 @@ impl Environment for RoundEnvironment<'_> {
 
     fn has_batch(&self, cut: &LaneCut) -> bool {
         self.mempool.has_batch(cut)
+    }
+
+    fn get_announced_swap(&self, validator: ValidatorId) -> Option<Declaration> {
+        if Some(validator) == self.context.validator {
+            return self.execution.get_vote_declaration(self.context).map(|declaration| declaration.content);
+        }
+        self.context.peers.get_peer(&self.context.get_key(validator))?.swap_state?.declaration
     }
 
     fn is_available(&self, validator: ValidatorId) -> bool {

@@ -104,7 +104,6 @@ fn test_bug_407_damaged_batches_are_fetched_again() {
 
 /// Validator 2 leaves a wrong implementation for the only third one, which no block records before the quorum has its vote.
 #[test]
-#[should_panic(expected = "P4: the chain is halted")]
 fn test_bug_893_round_waits_for_a_slow_validator_that_has_swapped() {
     let coverage = run_schedules(4, |scenario| {
         scenario.stakes = vec![(0, 45), (1, 30), (2, 10), (2, 10), (3, 1)];
