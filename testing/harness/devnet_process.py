@@ -8,7 +8,7 @@ import subprocess
 import time
 import unittest
 from collections.abc import Callable, Iterator
-from contextlib import AbstractContextManager, contextmanager
+from contextlib import AbstractContextManager, contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
@@ -76,9 +76,12 @@ def delay_disk_syncs(
 ) -> AbstractContextManager[None]:
     """Delay each sync of a node's threads, or only of those named `thread_name`."""
     threads = Path(f"/proc/{read_node_entry(devnet, node_index)['pid']}/task").iterdir()
-    thread_ids = [
-        path.name for path in threads if not thread_name or (path / "comm").read_text().strip() == thread_name
-    ]
+    thread_ids = []
+    for path in threads:
+        # An idle thread of a pool can exit during the scan.
+        with suppress(FileNotFoundError, ProcessLookupError):
+            if not thread_name or (path / "comm").read_text().strip() == thread_name:
+                thread_ids.append(path.name)
     injection = ["--trace=fsync,fdatasync", f"--inject=fsync,fdatasync:delay_enter={delay}"]
     return run_process(require_program("strace"), "--quiet=all", f"--attach={','.join(thread_ids)}", *injection)
 
