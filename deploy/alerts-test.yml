@@ -102,6 +102,16 @@ tests:
         exp_samples:
           - { labels: '{alertname="QledgerBlocksMissing",instance="damaged"}', value: 1 }
           - { labels: '{alertname="QledgerArchiveLagging",instance="lagging"}', value: 1 }
+  - name: missing payment ids alert unless they are fetched soon
+    interval: 1m
+    input_series:
+      - { series: 'qledger_payment_ids_missing{instance="refusing"}', values: "1x15" }
+      - { series: 'qledger_payment_ids_missing{instance="fetched"}', values: "1x5 0x10" }
+    promql_expr_test:
+      - expr: 'count by (alertname, instance) (ALERTS{alertstate="firing"})'
+        eval_time: 12m
+        exp_samples:
+          - { labels: '{alertname="QledgerPaymentIdsMissing",instance="refusing"}', value: 1 }
   - name: a restart does not clear the halt alert, and a block does
     interval: 1m
     input_series:

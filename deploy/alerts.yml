@@ -160,6 +160,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: The node needs {{ $value }} blocks that no peer supplies. Its log names the height.
+      - alert: QledgerPaymentIdsMissing
+        expr: qledger_payment_ids_missing == 1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: The node refuses new payments until it has the last day's payment ids. Replace no other node's disk meanwhile.
       - alert: QledgerHistoryIncomplete
         expr: qledger_incomplete_blocks > 256 or qledger_unindexed_heights > 32
         for: 6h

@@ -11,6 +11,7 @@ use rangemap::RangeSet;
 
 use crate::history::ArchivedHistory;
 use crate::listing::ArchiveListing;
+use crate::store::wait_for_future;
 use crate::volume_check::{Certification, SignatureCheck, is_block_of_value};
 
 const RETRY_INTERVAL: Duration = Duration::from_mins(10);
@@ -22,6 +23,8 @@ pub struct BlockImport {
     tried_blocks: RangeSet<Height>,
     tried_batches: RangeSet<Height>,
     retry_time: Instant,
+    /// The last height of a payment gap that the store did not supply, and when to look it up again.
+    payment_retry: Option<(Height, Instant)>,
     /// The imported heights that were older than `local_seconds`.
     old_heights: RangeSet<Height>,
     /// The imported heights whose parent sequences were not searched for yet.
@@ -35,6 +38,7 @@ impl BlockImport {
             tried_blocks: RangeSet::new(),
             tried_batches: RangeSet::new(),
             retry_time: Instant::now(),
+            payment_retry: None,
             old_heights: RangeSet::new(),
             unsearched_heights: RangeSet::new(),
         }
@@ -68,6 +72,36 @@ impl BlockImport {
             return Ok(Some(0));
         }
         self.import_batches(ledger, check)
+    }
+
+    /// Indexes the payment ids of one pruned block of the last day, which peers may have pruned too. Returns its length.
+    pub fn import_payment_ids(&mut self, archive: &ArchivedHistory, ledger: &Ledger) -> Result<Option<usize>> {
+        let Some(height) = ledger.find_payment_gap()?.map(|gap| *gap.end()) else { return Ok(None) };
+        if self.payment_retry.is_some_and(|(failed_height, time)| failed_height == height && Instant::now() < time) {
+            return Ok(None);
+        }
+        let block = self.find_linked_block(archive, ledger, height);
+        self.payment_retry = Some((height, Instant::now() + ERROR_RETRY_INTERVAL));
+        let Some(block) = block? else { return Ok(None) };
+        ledger.insert_pruned_block(&block.finalized)?;
+        self.payment_retry = None;
+        Ok(Some(block.count_bytes()))
+    }
+
+    /// The catalog's copy is first, because the listing omits a block that was archived without its batches.
+    fn find_linked_block(
+        &mut self,
+        archive: &ArchivedHistory,
+        ledger: &Ledger,
+        height: Height,
+    ) -> Result<Option<ArchivedBlock>> {
+        if let [volume] = archive.get_catalog().get_volumes(&(height..height + 1))
+            && let Ok(block) = wait_for_future(archive.fetch_block(volume, height))
+            && ledger.is_block_linked(&block.finalized)?
+        {
+            return Ok(Some(block));
+        }
+        self.listing.find_copy(height, |block| Ok(ledger.is_block_linked(&block.finalized)?))
     }
 
     fn import_block(

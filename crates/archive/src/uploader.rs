@@ -139,7 +139,9 @@ impl Uploader {
         while Instant::now() < end_time {
             let _guard = archive.upload_lock.lock();
             let ledger = self.ledger.upgrade().filter(|_| !self.is_stopped.load(Ordering::Relaxed));
-            let result = ledger.map_or(Ok(false), |ledger| self.recover_catalog(&ledger));
+            let recover =
+                |ledger: Arc<_>| anyhow::Ok(self.import_payment_ids(&ledger)? | self.recover_catalog(&ledger)?);
+            let result = ledger.map_or(Ok(false), recover);
             if !result.inspect_err(|error| archive.report_error(error)).unwrap_or(false) {
                 break;
             }
@@ -188,6 +190,7 @@ impl Uploader {
         // Each job runs even if another fails, or one unreadable object would stop the upload of new history.
         let results = [
             self.recover_catalog(&ledger),
+            self.import_payment_ids(&ledger),
             self.check_old_gaps(&ledger),
             self.complete_volume(&ledger),
             self.upload_due_checkpoint(&ledger, &archive.get_catalog()),
@@ -218,6 +221,18 @@ impl Uploader {
                     byte_count => byte_count,
                 };
             let Some(byte_count) = byte_count else { break };
+            self.sleep_after_transfer(start_time, byte_count);
+            had_work = true;
+        }
+        Ok(had_work)
+    }
+
+    fn import_payment_ids(&mut self, ledger: &Ledger) -> Result<bool> {
+        let (deadline, mut had_work) = (Instant::now() + RECOVERY_STEP_DURATION, false);
+        while let start_time = Instant::now()
+            && start_time < deadline
+            && let Some(byte_count) = self.import.import_payment_ids(&self.archive, ledger)?
+        {
             self.sleep_after_transfer(start_time, byte_count);
             had_work = true;
         }

@@ -90,6 +90,8 @@ pub fn render_status(node: &Node) -> String {
         scrape.add_gauge("missing_blocks", "Retained heights without a block", storage.missing_block_count as f64);
         scrape.add_gauge("unfetched_blocks", "Blocks that backfill must fetch", storage.unfetched_block_count as f64);
         scrape.add_gauge("incomplete_blocks", "Blocks with missing batches", storage.incomplete_block_count as f64);
+        let has_gap = ledger.get_payment_gap_duration().is_some();
+        scrape.add_gauge("payment_ids_missing", "1 while payment ids of the last day are missing", has_gap.into());
         scrape.add_counter("damaged_records", "Stored records that failed a checksum", storage.damaged_record_count);
         scrape.add_counter("scrubbed_bytes", "Bytes that the background scrub verified", storage.scrubbed_bytes);
     }

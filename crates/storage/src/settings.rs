@@ -28,6 +28,9 @@ pub struct StorageSettings {
     /// The delay before each pass of the scrub. Only tests change it.
     #[serde(skip)]
     pub scrub_interval_ms: u64,
+    /// The least age of a deleted payment id, measured without a wall clock. Only tests change it.
+    #[serde(skip)]
+    pub min_payment_age_ms: u64,
 }
 
 impl Default for StorageSettings {
@@ -42,6 +45,7 @@ impl Default for StorageSettings {
             batch_segment_bytes: 64 << 20,
             scrub_bytes_per_second: 24_000_000,
             scrub_interval_ms: 10_000,
+            min_payment_age_ms: crate::PAYMENT_HORIZON_MS,
         }
     }
 }

@@ -14,6 +14,10 @@ use crate::context::Context;
 use crate::error::{ApiError, ApiResult};
 
 const FOLLOWING_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// Backfill closes most gaps sooner.
+const PAYMENT_GAP_DELAY: Duration = Duration::from_mins(1);
+const PAYMENT_GAP_MESSAGE: &str = "the node lacks payment ids of the last day, so it refuses new payments until a peer or \
+                                   its archive store supplies their blocks, or until those are a day old";
 const ARCHIVE_MESSAGE: &str = "archiving keeps failing, so the disk may fill. The node's log has the cause";
 const NO_PEER_MESSAGE: &str = "the node reaches no validator. Check its connections. A key that is not in the registry \
                                is admitted only by validators that list it in network.observers_file. A removed or \
@@ -118,6 +122,10 @@ impl Context {
             .or_else(|| assessment.is_swap_revoked.then(|| REVOKED_SWAP_MESSAGE.into()))
             .or_else(|| assessment.describe_observer_limit())
             .or_else(|| self.node.is_archive_failing().then(|| ARCHIVE_MESSAGE.into()))
+            .or_else(|| {
+                let duration = self.node.get_ledger()?.get_payment_gap_duration()?;
+                (duration >= PAYMENT_GAP_DELAY).then(|| PAYMENT_GAP_MESSAGE.into())
+            })
     }
 
     /// A validator that cannot sign a batch would hold a submission until its key or signer returns.

@@ -5,7 +5,11 @@
 
 use std::ops::Range;
 
-use qledger_types::{AccountId, Height, PaymentId, Receipt, TransactionHash, TransactionId, compute_payment_hashes};
+use qledger_types::merkle::compute_root;
+use qledger_types::{
+    AccountId, ExecutionResult, Header, Height, PaymentId, Receipt, TransactionHash, TransactionId, Value,
+    compute_payment_hashes,
+};
 
 pub type Posting = u128;
 
@@ -134,22 +138,45 @@ pub fn has_hash_suffix(posting: Posting, key: &TransactionId) -> bool {
 
 /// The postings of [`build_pruned_postings`] whose key is a block's time.
 pub fn build_times_range() -> Range<Posting> {
-    0..build_payments_range().start
+    0..encode_word_key(1, 0)
+}
+
+/// The postings of [`build_pruned_postings`] that identify a block's parent.
+pub fn build_links_range() -> Range<Posting> {
+    encode_word_key(1, 0)..build_payments_range().start
+}
+
+fn encode_word_key(tag: u8, word: u64) -> Posting {
+    (u128::from(tag) << u64::BITS | u128::from(word)) << KEY_SHIFT
+}
+
+fn encode_height(height: Height) -> Posting {
+    u128::from(truncate_bits(height, HEIGHT_BITS) << INDEX_BITS)
+}
+
+/// The Merkle root of the hashes of `parent`, as ascending postings of the block at `height`.
+pub fn build_link_postings(height: Height, parent: &Value) -> Vec<Posting> {
+    let ExecutionResult { state_root, receipts_root, write_set_digest } = parent.result;
+    let root = compute_root(&[parent.block_hash, state_root, receipts_root, write_set_digest]);
+    let words = root.0.as_chunks().0.iter().map(|bytes| u64::from_be_bytes(*bytes));
+    (1..).zip(words).map(|(tag, word)| encode_word_key(tag, word) | encode_height(height)).collect()
 }
 
 pub fn decode_time_key(posting: Posting) -> u64 {
     (posting >> KEY_SHIFT) as u64
 }
 
-/// What remains of a pruned block: its time, and its payment keys. No receipt can confirm a match, so each key has
+/// What remains of a pruned block: its time, its link and its payment keys. No receipt can confirm a match, so each key has
 /// further bits of its hash instead of a receipt index.
-pub fn build_pruned_postings(height: Height, time_ms: u64, receipts: &[Receipt]) -> Vec<Posting> {
+pub fn build_pruned_postings(header: &Header, receipts: &[Receipt]) -> Vec<Posting> {
     let decided = receipts.iter().filter(|receipt| receipt.get_decided_payment().is_some());
     let hashes = compute_payment_hashes(receipts.iter().filter_map(Receipt::get_decided_payment));
     let keys = decided.zip(&hashes).map(|(receipt, hash)| build_payment_key(hash, receipt.is_unique == 1));
     let payments = keys.map(|key| build_id_range(&key).start | u128::from(get_hash_suffix(&key)));
-    let position = u128::from(truncate_bits(height, HEIGHT_BITS) << INDEX_BITS);
-    payments.chain([u128::from(time_ms) << KEY_SHIFT]).map(|posting| posting | position).collect()
+    let parent = Value { block_hash: header.parent_hash, result: header.parent_result };
+    let postings = payments.chain([encode_word_key(0, header.time_ms)]);
+    let postings = postings.map(|posting| posting | encode_height(header.height));
+    postings.chain(build_link_postings(header.height, &parent)).collect()
 }
 
 /// Unsorted.

@@ -3,6 +3,7 @@
 mod backfill;
 mod checkpointer;
 mod commit;
+mod horizon;
 mod lookup;
 mod maintenance;
 mod parent_sequences;
@@ -135,8 +136,9 @@ struct Shared {
     height: watch::Sender<Height>,
     /// History below this height is pruned or about to be.
     retention_floor: AtomicU64,
-    /// The highest block known to be older than [`PAYMENT_HORIZON_MS`].
-    horizon_height: AtomicU64,
+    horizon: horizon::Horizon,
+    /// Since when [`Ledger::find_payment_gap`] has found that payment ids of the last day are missing.
+    payment_gap_time: Mutex<Option<std::time::Instant>>,
     /// By the key's first posting.
     key_scans: Mutex<ByteCache<Posting, KeyScan>>,
     /// Held across each read-modify-write of a manifest.

@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 use std::hash::BuildHasher;
 use std::ops::Range;
-use std::sync::atomic::Ordering;
 use std::time::Instant;
 
 use hashbrown::{DefaultHashBuilder, HashMap, HashSet, HashTable};
@@ -13,7 +12,7 @@ use rangemap::RangeSet;
 use super::lookup::MAX_UNINDEXED_HEIGHTS;
 use super::payment_keys::{FIRST_POSTING_COUNT, FirstReceipts, KeySet, LOCAL_SCAN_TIMEOUT};
 use super::remote::BLOCK_READS_TIMEOUT;
-use super::{Ledger, LocatedReceipt, Shared};
+use super::{Ledger, LocatedReceipt};
 use crate::error::Result;
 use crate::index::count_heights;
 use crate::index::posting::{Position, Posting, compute_payment_keys};
@@ -134,25 +133,6 @@ impl<'a> PaymentSearch<'a> {
     }
 }
 
-impl Shared {
-    pub(super) fn is_horizon_covered(&self, first_height: Height) -> Result<bool> {
-        if first_height <= self.horizon_height.load(Ordering::Relaxed).max(1) {
-            return Ok(true);
-        }
-        let head_time_ms = self.get_head().certified.as_ref().map_or(0, |certified| certified.header.time_ms);
-        let first_time_ms = match self.get_block_summary(first_height)? {
-            Some(summary) => Some(summary.block.header.time_ms),
-            None => self.read_pruned_time(first_height)?,
-        };
-        let is_covered =
-            first_time_ms.is_some_and(|time_ms| head_time_ms.saturating_sub(time_ms) >= PAYMENT_HORIZON_MS);
-        if is_covered {
-            self.horizon_height.fetch_max(first_height, Ordering::Relaxed);
-        }
-        Ok(is_covered)
-    }
-}
-
 impl Ledger {
     /// Reads the disk only for the index runs whose payment filter matches, and for unindexed blocks. A view also
     /// searches the archive. Fails with `IndexLagging` rather than omit a stored block of the last day.
@@ -165,7 +145,7 @@ impl Ledger {
         self.get_local_ledger().find_payments(payments)
     }
 
-    /// Whether every block below `first_height` is [`PAYMENT_HORIZON_MS`] older than the head.
+    /// Whether every block below `first_height` is at least [`PAYMENT_HORIZON_MS`] old.
     pub fn is_horizon_covered(&self, first_height: Height) -> Result<bool> {
         self.shared.is_horizon_covered(first_height)
     }

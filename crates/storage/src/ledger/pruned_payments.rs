@@ -1,16 +1,17 @@
 //! The payment ids of the last day's pruned blocks, so that admission does not depend on retention.
 
 use std::ops::{ControlFlow, Range, RangeInclusive};
-use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
 
-use qledger_types::{FinalizedBlock, Height, PaymentId, Receipt};
+use qledger_types::{FinalizedBlock, Header, Height, PaymentId, Receipt, Value};
 
 use super::payment_keys::{FIRST_POSTING_COUNT, KeySet};
 use super::{Ledger, Shared};
 use crate::block_log::{SEGMENT_HEIGHTS, compute_segment_start};
 use crate::error::{Result, StorageError};
 use crate::index::posting::{
-    Posting, build_pruned_postings, build_times_range, compute_payment_keys, decode_time_key, has_hash_suffix,
+    Posting, build_link_postings, build_links_range, build_pruned_postings, build_times_range, compute_payment_keys,
+    decode_time_key, has_hash_suffix,
 };
 use crate::index::{LARGE_MERGE_SPANS, MERGE_FACTOR, Query};
 
@@ -33,15 +34,15 @@ pub struct PrunedLookup {
 }
 
 impl Shared {
-    fn index_pruned_block(&self, height: Height, time_ms: u64, receipts: &[Receipt]) -> Result<()> {
-        self.stores.pruned_payments.index_postings(height, build_pruned_postings(height, time_ms, receipts))
+    fn index_pruned_block(&self, header: &Header, receipts: &[Receipt]) -> Result<()> {
+        self.stores.pruned_payments.index_postings(header.height, build_pruned_postings(header, receipts))
     }
 
     /// Indexes the oldest segment below `floor` that needs it. Returns the height below which blocks may be deleted.
     pub(super) fn index_before_pruning(&self, mut floor: Height) -> Result<Height> {
         let (index, blocks) = (&self.stores.pruned_payments, &self.stores.blocks);
         let (mut unindexed, mut has_indexed) = (index.subtract_indexed(self.list_readable_heights(floor - 1)), false);
-        if self.is_horizon_covered(floor)? {
+        if floor <= self.find_payment_floor(floor)? {
             unindexed.clear();
         }
         while let Some(start) = unindexed.first().map(|heights| compute_segment_start(heights.start)) {
@@ -52,12 +53,12 @@ impl Shared {
                 break;
             }
             let heights = start..floor.min(start + SEGMENT_HEIGHTS);
-            if !self.is_horizon_covered(heights.end)? {
+            if heights.end > self.find_payment_floor(heights.end)? {
                 for height in heights.clone().filter(|height| unindexed.contains(height)) {
                     if let Some(summary) = blocks.read_summary(height)?
                         && let Some(receipts) = blocks.read_receipts(height, 0..u32::MAX)?
                     {
-                        self.index_pruned_block(height, summary.block.header.time_ms, &receipts)?;
+                        self.index_pruned_block(&summary.block.header, &receipts)?;
                     }
                 }
                 has_indexed = true;
@@ -78,37 +79,28 @@ impl Shared {
         if span == MAX_RUN_HEIGHTS {
             index.combine_filters(span)?;
             // The block that shows the age must stay, for the next start.
-            if let Some(height) = index.get_second_run_start() {
-                self.is_horizon_covered(height)?;
-            }
-            index.prune_runs(self.horizon_height.load(Ordering::Relaxed))?;
+            index.prune_runs(self.find_payment_floor(index.get_second_run_start().unwrap_or(1))?)?;
         }
         Ok(())
     }
 
-    /// Visits the first postings of `ranges` in the indexed part of `heights`. Returns the height from which all of
+    /// Visits the first `limit` postings of `ranges` in the indexed part of `heights`. Returns the height from which all of
     /// `heights` were searched, or `None` if a run was dropped meanwhile.
     fn search_pruned_index(
         &self,
         ranges: &[Range<Posting>],
         heights: Range<Height>,
+        limit: usize,
         mut visit: impl FnMut(usize, Posting, Height),
     ) -> Result<Option<Height>> {
         let (index, blocks) = (&self.stores.pruned_payments, &self.stores.blocks);
         let indexed = &index.list_heights() & &[heights.clone()].into();
         let queries: Vec<_> =
             ranges.iter().map(|range| Query { postings: range.clone(), heights: heights.clone() }).collect();
-        let search = index.visit_first_postings(
-            blocks,
-            &indexed,
-            &queries,
-            0,
-            FIRST_POSTING_COUNT,
-            |index, posting, position| {
-                visit(index, posting, position.height);
-                ControlFlow::Continue(())
-            },
-        );
+        let search = index.visit_first_postings(blocks, &indexed, &queries, 0, limit, |index, posting, position| {
+            visit(index, posting, position.height);
+            ControlFlow::Continue(())
+        });
         let known_from = indexed.get(&(heights.end - 1)).map_or(heights.end, |range| range.start);
         match search {
             Err(StorageError::IndexLagging { .. }) => Ok(None),
@@ -116,13 +108,17 @@ impl Shared {
         }
     }
 
+    /// Empty if `height` is not indexed.
+    fn read_pruned_postings(&self, height: Height, range: Range<Posting>) -> Result<Vec<Posting>> {
+        let mut postings = Vec::new();
+        let visit = |_, posting, _| postings.push(posting);
+        let is_complete = self.stores.pruned_payments.list_heights().contains(&height)
+            && self.search_pruned_index(&[range], height..height + 1, usize::MAX, visit)?.is_some();
+        Ok(if is_complete { postings } else { Vec::new() })
+    }
+
     pub(super) fn read_pruned_time(&self, height: Height) -> Result<Option<u64>> {
-        let mut time_ms = None;
-        if self.stores.pruned_payments.list_heights().contains(&height) {
-            let visit = |_, posting, _| time_ms = Some(decode_time_key(posting));
-            self.search_pruned_index(&[build_times_range()], height..height + 1, visit)?;
-        }
-        Ok(time_ms)
+        Ok(self.read_pruned_postings(height, build_times_range())?.pop().map(decode_time_key))
     }
 }
 
@@ -138,7 +134,8 @@ impl Ledger {
         self.repeat_until_stable(|| {
             let mut postings = vec![Vec::new(); keys.ranges.len()];
             let visit = |key_index: usize, posting, height| postings[key_index].push((posting, height));
-            let Some(known_from) = self.shared.search_pruned_index(&keys.ranges, 1..end, visit)? else {
+            let Some(known_from) = self.shared.search_pruned_index(&keys.ranges, 1..end, FIRST_POSTING_COUNT, visit)?
+            else {
                 return Ok(None);
             };
             let find_result = |id_index: usize| {
@@ -157,25 +154,53 @@ impl Ledger {
     pub fn find_payment_gap(&self) -> Result<Option<RangeInclusive<Height>>> {
         let retained = self.shared.get_retained_heights(self.get_height());
         let known = &self.list_stored_heights() | &self.shared.stores.pruned_payments.list_heights();
-        match known.gaps(&(1..retained.end)).last() {
-            Some(gap) if gap.end <= retained.start && !self.is_horizon_covered(gap.end)? => {
-                // Whole groups, because only a merged run is durable.
-                let first_height = gap.end.saturating_sub(1 + 8 * MERGE_FACTOR) / MERGE_FACTOR * MERGE_FACTOR + 1;
-                Ok(Some(gap.start.max(first_height)..=gap.end - 1))
-            }
-            _ => Ok(None),
+        let gap = known.gaps(&(1..retained.end)).last().unwrap_or(1..1);
+        if self.is_horizon_covered(gap.end)? {
+            *self.shared.payment_gap_time.lock() = None;
+            return Ok(None);
         }
+        self.shared.payment_gap_time.lock().get_or_insert_with(Instant::now);
+        // Whole groups, because only a merged run is durable.
+        let first_height = gap.end.saturating_sub(1 + 8 * MERGE_FACTOR) / MERGE_FACTOR * MERGE_FACTOR + 1;
+        Ok((gap.end <= retained.start).then(|| gap.start.max(first_height)..=gap.end - 1))
     }
 
-    /// Indexes a block of [`Self::find_payment_gap`] without storing it. The caller verifies that it is finalized.
-    pub fn insert_pruned_block(&self, finalized: &FinalizedBlock) -> Result<()> {
-        let FinalizedBlock { block, certificate, outputs, .. } = finalized;
-        let (height, stores) = (block.header.height, &self.shared.stores);
-        if !outputs.matches_result(&certificate.value.result) {
-            return Err(StorageError::InvalidInput(format!("the outputs of block {height} do not match its result")));
+    /// How long admission has lacked payment ids of the last day, of any height, as of [`Self::find_payment_gap`].
+    pub fn get_payment_gap_duration(&self) -> Option<Duration> {
+        self.shared.payment_gap_time.lock().map(|time| time.elapsed())
+    }
+
+    /// Whether this ledger's chain has finalized `value` at `height`. `None` if neither a stored block nor the link of a
+    /// pruned one decides it. May read the disk.
+    pub fn compare_finalized_value(&self, height: Height, value: &Value) -> Result<Option<bool>> {
+        if let Some(expected) = self.read_finalized_value(height, false)? {
+            return Ok(Some(expected == *value));
         }
+        let link = self.shared.read_pruned_postings(height + 1, build_links_range())?;
+        Ok((!link.is_empty()).then(|| link == build_link_postings(height + 1, value)))
+    }
+
+    /// Whether the header and the outputs are those to which the block's child commits. A certificate does not show
+    /// that, because former keys and an abandoned branch have valid ones too. May read the disk.
+    pub fn is_block_linked(&self, finalized: &FinalizedBlock) -> Result<bool> {
+        let (header, result) = (&finalized.block.header, finalized.certificate.value.result);
+        let value = Value { block_hash: header.compute_hash(), result };
+        Ok(self.compare_finalized_value(header.height, &value)? == Some(true)
+            && finalized.outputs.matches_result(&result))
+    }
+
+    /// Indexes the last block of [`Self::find_payment_gap`] without storing it, after checking it against its child.
+    pub fn insert_pruned_block(&self, finalized: &FinalizedBlock) -> Result<()> {
+        let FinalizedBlock { block, outputs, .. } = finalized;
+        let (height, stores) = (block.header.height, &self.shared.stores);
+        if !self.is_block_linked(finalized)? {
+            return Err(StorageError::InvalidInput(format!(
+                "cannot index block {height}: no known child commits to it"
+            )));
+        }
+        let _guard = self.shared.insertion_lock.lock();
         if !stores.pruned_payments.list_heights().contains(&height) {
-            let result = self.shared.index_pruned_block(height, block.header.time_ms, outputs.get_receipts());
+            let result = self.shared.index_pruned_block(&block.header, outputs.get_receipts());
             stores.monitor.escalate_write_error(result)?;
             self.shared.trigger_maintenance();
         }

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use qledger_storage::{Ledger, PAYMENT_HORIZON_MS};
-use qledger_types::{Height, TransactionKind};
+use qledger_storage::{Ledger, PAYMENT_HORIZON_MS, StorageError};
+use qledger_types::{FinalizedBlock, Height, TransactionKind};
 
 use crate::support::payments::*;
 use crate::support::*;
@@ -15,8 +15,10 @@ fn extend_chain(chain: &mut Chain, node: &Node, ledger: &Ledger, last_height: He
     wait_until("the blocks are pruned", || ledger.get_oldest_height() == Some(last_height - 63));
 }
 
+/// Block times alone decide which payment ids are deleted.
 fn create_pruned_ledger(chain: &mut Chain) -> (Node, Arc<Ledger>) {
     let mut node = Node::new();
+    node.settings.min_payment_age_ms = 0;
     (node.settings.retain_heights, node.settings.checkpoint_interval) = (Some(1), 2);
     let ledger = node.open_ledger(chain);
     extend_chain(chain, &node, &ledger, 192);
@@ -69,6 +71,40 @@ fn damaged_payment_ids_are_a_gap_until_their_blocks_are_inserted() {
     assert_eq!(ledger.find_payment_gap(), Ok(Some(17..=32)));
     (17..=32).rev().for_each(|height| ledger.insert_pruned_block(&chain.get_block(height).finalized).unwrap());
     assert_eq!((check_pruned_payments(&chain, &ledger), ledger.find_payment_gap()), (1, Ok(None)));
+}
+
+#[test]
+fn test_bug_897_pruned_block_must_be_the_parent_of_an_indexed_one_after_a_restart() {
+    let (mut chain, other_chain) = (Chain::new(0), Chain::new(32));
+    let (node, ledger) = create_pruned_ledger(&mut chain);
+    drop(ledger);
+    std::fs::remove_file(&node.list_files("pruned-payments")[1]).unwrap();
+    let ledger = node.open_ledger(&chain);
+    assert_eq!(ledger.find_payment_gap(), Ok(Some(17..=32)));
+    let (block, other_block) = (&*chain.get_block(32).finalized, &*other_chain.get_block(32).finalized);
+    let other_outputs = FinalizedBlock { block: Arc::clone(&block.block), ..other_block.clone() };
+    let other_header = FinalizedBlock { block: Arc::clone(&other_block.block), ..block.clone() };
+    for refused in [other_block, &other_outputs, &other_header, &chain.get_block(31).finalized] {
+        assert!(matches!(ledger.insert_pruned_block(refused), Err(StorageError::InvalidInput(_))));
+    }
+    ledger.insert_pruned_block(block).unwrap();
+    assert_eq!(ledger.find_payment_gap(), Ok(Some(17..=31)));
+}
+
+#[test]
+fn test_bug_912_jump_of_block_times_deletes_no_payment_id() {
+    let now_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    // With the first offset, the local clock confirms the jump.
+    for (time_offset_ms, is_covered) in [(0, true), (now_ms, false)] {
+        let (mut chain, mut node) = (Chain::new(0), Node::new());
+        (node.settings.retain_heights, node.settings.checkpoint_interval) = (Some(1), 2);
+        let ledger = node.open_ledger(&chain);
+        chain.time_offset_ms = time_offset_ms;
+        extend_chain(&mut chain, &node, &ledger, 192);
+        chain.time_offset_ms += 2 * PAYMENT_HORIZON_MS;
+        extend_chain(&mut chain, &node, &ledger, 320);
+        assert_eq!((check_pruned_payments(&chain, &ledger), ledger.is_horizon_covered(192)), (1, Ok(is_covered)));
+    }
 }
 
 #[test]

@@ -7,8 +7,8 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use futures_util::stream::BoxStream;
 use futures_util::{StreamExt, stream};
-use qledger_storage::StorageError;
-use qledger_types::{FinalizedBlock, Height, PublicKey};
+use qledger_storage::{Ledger, StorageError};
+use qledger_types::{FinalizedBlock, Height, PublicKey, Value};
 use tokio::time::Instant;
 
 use super::{Backfill, MAX_REQUESTS};
@@ -67,7 +67,16 @@ impl<T: Transport> Backfill<T> {
         let fetch_height = move |height| self.try_peers(usize::MAX, move |peer| self.fetch_block(peer, height));
         let last_block = stream::once(fetch_height(*gap.end()));
         let lower_blocks = stream::iter(gap.rev().take(MAX_BLOCKS_PER_GAP_PER_PASS).skip(1)).map(fetch_height);
-        last_block.chain(lower_blocks.buffered(MAX_REQUESTS)).boxed()
+        // A block can arrive before its child is inserted. The second request is checked against that child.
+        let replace_unlinked = move |result: Result<Box<FinalizedBlock>, _>| async move {
+            let finalized = result?;
+            let (height, value) = (finalized.block.header.height, finalized.certificate.value);
+            match self.call_ledger(move |ledger| check_link(ledger, height, &value)).await {
+                Ok(()) => Ok(finalized),
+                Err(_) => fetch_height(height).await,
+            }
+        };
+        last_block.chain(lower_blocks.buffered(MAX_REQUESTS).then(replace_unlinked)).boxed()
     }
 
     /// `failures` is keyed by the last height of a gap.
@@ -140,8 +149,17 @@ impl<T: Transport> Backfill<T> {
         self.call_ledger(move |ledger| {
             let membership = read_membership(ledger, finalized.block.header.membership_epoch);
             let membership = membership.map_err(|error| Failure::Unavailable(error.to_string()))?;
-            verify_block(membership.as_ref(), &*verifier, &finalized).map(|()| finalized)
+            verify_block(membership.as_ref(), &*verifier, &finalized)?;
+            check_link(ledger, height, &finalized.certificate.value).map(|()| finalized)
         })
         .await
+    }
+}
+
+/// Fails if the ledger's chain has another value at `height`. Former keys can certify any block of their epoch.
+fn check_link(ledger: &Ledger, height: Height, value: &Value) -> Result<(), Failure> {
+    match ledger.compare_finalized_value(height, value).map_err(|error| Failure::Unavailable(error.to_string()))? {
+        Some(false) => Err(Failure::Invalid(format!("block {height} is not in this node's chain"))),
+        _ => Ok(()),
     }
 }
