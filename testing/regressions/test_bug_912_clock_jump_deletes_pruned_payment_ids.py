@@ -33,7 +33,7 @@ def test_bug_912_order_from_before_a_clock_jump_is_refused():
 
         cluster.wait_for_height(settle_transactions(cluster, 0, [sign_order(reference)]) + 200, PRUNING_NODE)
         offset_path.write_text("+172800")
-        wait_for_value(lambda: cluster.get_status(PRUNING_NODE, "time_ms") > 1000 * (time.time() + 86_400))
+        wait_for_value(lambda: (cluster.get_status(PRUNING_NODE, "block_time_ms") or 0) > 1000 * (time.time() + 86_400))
         cluster.wait_for_pruning(cluster.get_height(), PRUNING_NODE)
         offset_path.write_text("+0")
         cluster.wait_for_blocks(PRUNING_NODE, 60)

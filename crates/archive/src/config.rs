@@ -1,5 +1,6 @@
 //! The `[archive_store]` section of a node's configuration.
 
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -73,8 +74,25 @@ impl ArchiveConfig {
         self.s3.as_ref().map_or(Ok(()), S3Config::validate_values)
     }
 
+    /// Not an error, because earlier releases accept any mode. A group may share the file with an auditor.
+    pub fn describe_exposed_credentials(&self) -> Option<String> {
+        let path = &self.s3.as_ref()?.credentials_file;
+        let (mode, name) = (path.metadata().ok()?.permissions().mode() & 0o777, path.display());
+        (mode & 0o007 != 0).then(|| {
+            format!("archive_store.s3.credentials_file {name} has mode {mode:04o}, so other users have access; run `chmod o= {name}`")
+        })
+    }
+
     pub fn check_files(&self) -> Result<()> {
         self.s3.as_ref().map_or(Ok(()), |s3| s3.read_credentials().map(drop))
+    }
+}
+
+pub(crate) fn is_loopback(url: &Url) -> bool {
+    match url.host() {
+        Some(Host::Ipv4(address)) => address.is_loopback(),
+        Some(Host::Ipv6(address)) => address.is_loopback(),
+        host => host == Some(Host::Domain("localhost")),
     }
 }
 
@@ -86,13 +104,8 @@ impl S3Config {
             url.username().is_empty() && url.password().is_none() && url.query().is_none(),
             "archive_store.s3.endpoint has a user, password or query; put credentials in credentials_file"
         );
-        let is_loopback = match url.host() {
-            Some(Host::Ipv4(address)) => address.is_loopback(),
-            Some(Host::Ipv6(address)) => address.is_loopback(),
-            host => host == Some(Host::Domain("localhost")),
-        };
         ensure!(
-            url.scheme() == "https" || url.scheme() == "http" && (is_loopback || self.allow_http),
+            url.scheme() == "https" || url.scheme() == "http" && (is_loopback(&url) || self.allow_http),
             "archive_store.s3.endpoint must use https, or http on loopback or with allow_http = true"
         );
         for (name, value) in [("bucket", &self.bucket), ("region", &self.region)] {

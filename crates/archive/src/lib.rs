@@ -23,6 +23,6 @@ pub use config::{ArchiveConfig, S3Config};
 pub use history::{ArchiveStatistics, ArchivedHistory};
 pub use listing::{ArchiveListing, Branch};
 pub use scrub::ArchiveScrub;
-pub use store::ArchiveError;
+pub use store::{ArchiveError, check_store_access};
 pub use uploader::{Uploader, UploaderHandle};
 pub use volume_check::{Certification, SignatureCheck};

@@ -6,7 +6,7 @@ use std::io::Write;
 use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result};
 use qledger_storage::{ArchivedBlock, Head, unpack_block};
 use qledger_types::{Batch, FinalizedBlock, Hash, Height};
 use rangemap::RangeMap;
@@ -33,6 +33,12 @@ pub struct ArchiveListing {
 /// For each height, a pack with the block of one hash chain.
 #[derive(Clone, Default)]
 pub struct Branch(RangeMap<Height, ObjectReference>);
+
+impl Branch {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+}
 
 type BlockWithBatches = (FinalizedBlock, Vec<Arc<Batch>>);
 
@@ -145,35 +151,55 @@ impl ArchiveListing {
         Ok(self.find_block(height, |hash| hash != first.block.header.compute_hash())?.is_some())
     }
 
-    /// The ancestors of the store's last block, down to `first_height`. `None` if one is missing.
-    pub fn trace_longest_branch(&mut self, first_height: Height) -> Result<Option<Branch>> {
-        let (mut branch, mut expected_hash) = (Branch::default(), None);
-        for height in (first_height..=self.find_last_height()?.unwrap_or(0)).rev() {
-            let block = self.find_block(height, |hash| expected_hash.is_none_or(|expected| hash == expected))?;
-            let Some(((finalized, _), pack)) = block.zip(self.cached_pack) else { return Ok(None) };
-            expected_hash = Some(finalized.block.header.parent_hash);
-            branch.0.insert(height..height + 1, pack);
+    /// Extends `branch`, the ancestors of the store's last block, down to `first_height`. Returns false if one is missing.
+    pub fn trace_longest_branch(&mut self, first_height: Height) -> Result<bool> {
+        let (last_height, mut expected_hash) = match self.branch.0.first_range_value() {
+            Some((heights, _)) => (heights.start - 1, self.read_parent_hash(heights.start)?),
+            None => (self.find_last_height()?.unwrap_or(0), None),
+        };
+        if expected_hash.is_none() && !self.branch.is_empty() {
+            return Ok(false);
         }
-        Ok(Some(branch))
+        for height in (first_height..=last_height).rev() {
+            let block = self.find_block(height, |hash| expected_hash.is_none_or(|expected| hash == expected))?;
+            let Some(((finalized, _), pack)) = block.zip(self.cached_pack) else { return Ok(false) };
+            expected_hash = Some(finalized.block.header.parent_hash);
+            self.branch.0.insert(height..height + 1, pack);
+        }
+        Ok(true)
     }
 
-    /// Writes the checkpoint file of `height` to `path`, and returns its unverified head.
-    pub fn download_checkpoint(&self, height: Height, path: &Path) -> Result<Head> {
+    fn read_parent_hash(&mut self, height: Height) -> Result<Option<Hash>> {
+        Ok(self.read_block(height)?.map(|(finalized, _)| finalized.block.header.parent_hash))
+    }
+
+    /// Writes the checkpoint file of `height` to `path`, and returns its unverified head. `None` if every copy is damaged,
+    /// or is not of the next block's parent.
+    pub fn download_checkpoint(&mut self, height: Height, path: &Path) -> Result<Option<Head>> {
+        let expected_hash = self.read_parent_hash(height + 1)?;
         let download_copy = |reference: &ObjectReference| {
             let descriptor: CheckpointDescriptor =
                 self.read_value(&reference.build_name(CHECKPOINT_DIRECTORY), &reference.hash)?;
+            if expected_hash.is_some_and(|expected| expected != descriptor.head.tip.block_hash) {
+                return Ok(None);
+            }
             let mut file = File::create(path)?;
             for hash in &descriptor.part_hashes {
                 let name = build_checkpoint_part_name(height, hash);
                 file.write_all(&wait_for_future(self.store.read_object(&name, None, hash))?)?;
             }
-            anyhow::Ok(descriptor.head)
+            anyhow::Ok(Some(descriptor.head))
         };
-        let mut result = Err(anyhow!("the archive does not list it"));
         for copy in self.store.list_references(CHECKPOINT_DIRECTORY)?.iter().filter(|copy| copy.first_height == height)
         {
-            result = result.or_else(|_| download_copy(copy));
+            match download_copy(copy) {
+                Ok(None) => {}
+                Err(error) if matches!(error.downcast_ref(), Some(ArchiveError::Damaged(_))) => {}
+                result => {
+                    return result.with_context(|| format!("cannot download checkpoint {height} to {}", path.display()));
+                }
+            }
         }
-        result.with_context(|| format!("cannot download checkpoint {height} to {}", path.display()))
+        Ok(None)
     }
 }

@@ -1,7 +1,8 @@
 //! The object store: every read is checked against a hash, and every request has a timeout.
 
-use std::fs::File;
+use std::fs::{File, Permissions};
 use std::ops::Range;
+use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 use std::sync::LazyLock;
 use std::time::Duration;
@@ -17,8 +18,8 @@ use object_store::{ClientOptions, GetOptions, GetResult, GetResultPayload, Objec
 use qledger_types::Hash;
 use tokio::runtime::Runtime;
 
-use crate::config::ArchiveConfig;
-use crate::format::{ObjectReference, VERSION_DIRECTORY, compute_hash};
+use crate::config::{ArchiveConfig, is_loopback};
+use crate::format::{CATALOG_DIRECTORY, ObjectReference, VERSION_DIRECTORY, compute_hash};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
 const MAX_RETRY_COUNT: usize = 4;
@@ -26,6 +27,8 @@ const MAX_RETRY_COUNT: usize = 4;
 const MAX_OBJECT_BYTES: u64 = 512 << 20;
 const PROBE_NAME: &str = "probe";
 const MAX_FILE_THREADS: usize = 8;
+const ACCESS_CHECK_TIMEOUT: Duration = Duration::from_secs(10);
+const SET_GROUP_ID_BIT: u32 = 0o2000;
 
 /// Separate from the node's runtime, so that a hung mount occupies none of its threads.
 static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
@@ -78,7 +81,38 @@ async fn read_body(response: GetResult) -> object_store::Result<Option<Bytes>> {
 
 /// The client follows redirects, which must not lead from https to http.
 fn build_client_options(endpoint: &url::Url) -> ClientOptions {
-    ClientOptions::new().with_allow_http(endpoint.scheme() == "http").with_timeout(REQUEST_TIMEOUT)
+    let options = ClientOptions::new().with_allow_http(endpoint.scheme() == "http").with_timeout(REQUEST_TIMEOUT);
+    if !is_loopback(endpoint) {
+        return options;
+    }
+    // Only an explicit proxy makes the library ignore those of the environment. This one applies to no host.
+    options.with_proxy_url(endpoint.as_str()).with_proxy_excludes("*,0.0.0.0/0,::/0")
+}
+
+/// If `directory` is set-group-ID, gives its group the same access to `path` and the directories between them. The
+/// node's umask excludes the group.
+async fn share_with_group(directory: &std::path::Path, path: &std::path::Path) -> std::io::Result<()> {
+    let shared_mode = tokio::fs::metadata(directory).await?.permissions().mode();
+    for path in path.ancestors().take_while(|path| shared_mode & SET_GROUP_ID_BIT != 0 && *path != directory) {
+        let metadata = tokio::fs::metadata(path).await?;
+        let (mode, bits) = (metadata.permissions().mode(), shared_mode & if metadata.is_dir() { 0o070 } else { 0o040 });
+        if mode & bits != bits {
+            tokio::fs::set_permissions(path, Permissions::from_mode(mode | bits)).await?;
+        }
+    }
+    Ok(())
+}
+
+/// Fails if the store denies this user or key. Returns a warning for an outage, in which a node starts. Writes nothing.
+pub fn check_store_access(config: &ArchiveConfig, chain_id: &Hash) -> anyhow::Result<Option<String>> {
+    let store = Store::open(config, chain_id)?;
+    let Err(error) = wait_for_future(limit_duration(ACCESS_CHECK_TIMEOUT, store.request_names(CATALOG_DIRECTORY)))
+    else {
+        return Ok(None);
+    };
+    let is_denied = wait_for_future(limit_duration(ACCESS_CHECK_TIMEOUT, async { Ok(store.is_access_denied().await) }));
+    anyhow::ensure!(!is_denied.unwrap_or(false), "archive_store denies access: {error}");
+    Ok(Some(format!("the node cannot archive until archive_store answers: {error}")))
 }
 
 pub struct Store {
@@ -168,6 +202,17 @@ impl Store {
         !matches!(result, Err(ArchiveError::Unavailable(_)))
     }
 
+    /// The error of a listing does not tell a denial from an outage.
+    async fn is_access_denied(&self) -> bool {
+        use object_store::Error::{PermissionDenied, Unauthenticated};
+        let Some(directory) = &self.directory else {
+            let result = self.objects.head(&PROBE_NAME.into()).await;
+            return matches!(result, Err(PermissionDenied { .. } | Unauthenticated { .. }));
+        };
+        let result = tokio::fs::read_dir(directory.join(&self.prefix).join(CATALOG_DIRECTORY)).await;
+        result.is_err_and(|error| error.kind() == std::io::ErrorKind::PermissionDenied)
+    }
+
     async fn request_object(&self, name: &str, range: Option<Range<u64>>, hash: &Hash) -> ArchiveResult<Bytes> {
         let (path, min_size) = (name.into(), range.as_ref().map(|range| range.end));
         let request = async {
@@ -196,9 +241,17 @@ impl Store {
     /// Returns once the object is durable and has been read back.
     pub fn write_object(&self, name: &str, bytes: Vec<u8>, hash: &Hash) -> ArchiveResult<()> {
         match wait_for_future(self.send_request(name, self.objects.put(&name.into(), bytes.into()))) {
-            Err(ArchiveError::Damaged(_)) => Err(ArchiveError::Unavailable("the bucket does not exist".into())),
-            result => result.and_then(|_| self.verify_object(name, hash)).map(drop),
+            Err(ArchiveError::Damaged(_)) => return Err(ArchiveError::Unavailable("the bucket does not exist".into())),
+            result => drop(result?),
         }
+        if let Some(directory) = &self.directory {
+            let path = directory.join(&self.prefix).join(name);
+            let share = async { Ok(share_with_group(directory, &path).await) };
+            if let Err(error) = wait_for_future(limit_duration(REQUEST_TIMEOUT, share))? {
+                tracing::warn!(name, %error, "cannot give the group of archive_store.directory access to an object");
+            }
+        }
+        self.verify_object(name, hash).map(drop)
     }
 
     pub fn list_references(&self, directory: &str) -> ArchiveResult<Vec<ObjectReference>> {
@@ -207,8 +260,12 @@ impl Store {
 
     /// The last components of the objects and directories in `directory`, sorted.
     pub fn list_names(&self, directory: &str) -> ArchiveResult<Vec<String>> {
+        wait_for_future(self.request_names(directory))
+    }
+
+    async fn request_names(&self, directory: &str) -> ArchiveResult<Vec<String>> {
         let path = directory.into();
-        let listing = wait_for_future(self.send_request(directory, self.objects.list_with_delimiter(Some(&path))))?;
+        let listing = self.send_request(directory, self.objects.list_with_delimiter(Some(&path))).await?;
         let paths = listing.objects.iter().map(|object| &object.location).chain(&listing.common_prefixes);
         let mut names: Vec<_> = paths.filter_map(|path| path.filename().map(String::from)).collect();
         names.sort_unstable();

@@ -253,6 +253,7 @@ impl Config {
             config.written_executors = Some(config.executors.clone()).filter(|tables| !tables.is_empty());
             config.resolve_paths(std::path::absolute(path)?.parent().context("the path has no parent directory")?);
             config.validate_settings()?;
+            config.warnings.extend(config.archive_store.as_ref().and_then(ArchiveConfig::describe_exposed_credentials));
             anyhow::Ok(config)
         };
         load().with_context(|| format!("cannot load configuration {}", path.display()))

@@ -12,8 +12,12 @@ use crate::rule_version_file::read_rule_version;
 use crate::signer::RemoteSigner;
 
 /// Signs with the key or connects to the signer, and starts each executor in its sandbox. `is_built_in` selects the
-/// implementations that the current binary has. A running node is not disturbed.
-pub fn check_dependencies(config: &Config, genesis: &Genesis, is_built_in: impl Fn(&str) -> bool) -> Result<()> {
+/// implementations that the current binary has. A running node is not disturbed. Returns a warning, if there is one.
+pub fn check_dependencies(
+    config: &Config,
+    genesis: &Genesis,
+    is_built_in: impl Fn(&str) -> bool,
+) -> Result<Option<String>> {
     let chain_id = genesis.compute_chain_id();
     config.key_path.as_deref().map(open_tested_key).transpose().context("key_path is unusable")?;
     if let Some(signer) = &config.signer {
@@ -37,5 +41,6 @@ pub fn check_dependencies(config: &Config, genesis: &Genesis, is_built_in: impl 
             )
         })?;
         check_rule_version(version, required).with_context(|| format!("executor {name} is outdated"))
-    })
+    })?;
+    config.archive_store.as_ref().map_or(Ok(None), |store| qledger_archive::check_store_access(store, &chain_id))
 }

@@ -80,7 +80,7 @@ fn listing_finds_blocks_and_checkpoints_without_a_catalog() {
     }
     let path = fixture.node.root.path().join("checkpoint");
     assert_eq!(listing.list_checkpoint_heights().unwrap(), [LAST_HEIGHT]);
-    assert_eq!(listing.download_checkpoint(LAST_HEIGHT, &path).unwrap().tip, CHAIN.tip);
+    assert_eq!(listing.download_checkpoint(LAST_HEIGHT, &path).unwrap().unwrap().tip, CHAIN.tip);
     assert_eq!(fs::read(path).unwrap(), CHAIN.state.encode_checkpoint());
 }
 

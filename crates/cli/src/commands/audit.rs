@@ -9,10 +9,10 @@ use std::process::ExitCode;
 use std::sync::OnceLock;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use parking_lot::Mutex;
 use qledger_execution::Program;
-use qledger_types::{CertifiedHeader, ChainTip, Genesis, Height};
+use qledger_types::{CertifiedHeader, ChainTip, Genesis, Height, TrustedHeader};
 
 use self::checks::Audit;
 use self::progress::{Progress, RangeReport};
@@ -69,9 +69,13 @@ struct Auditor {
     /// The height of the first block that failed.
     failed_height: OnceLock<Height>,
     branch: qledger_archive::Branch,
+    /// 0, the heights of the checkpoints below the last height, and the last height.
+    bounds: Vec<Height>,
+    /// `arguments` omits that of the genesis while the audit starts above it.
+    trusted_header: Option<TrustedHeader>,
 }
 
-pub fn run_command(mut arguments: Arguments) -> Result<ExitCode> {
+pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
     let genesis = arguments.network.load_genesis()?;
     let chain_id = genesis.compute_chain_id();
     let source = Source::open(&arguments.source, chain_id)?;
@@ -81,24 +85,20 @@ pub fn run_command(mut arguments: Arguments) -> Result<ExitCode> {
     let mut bounds = source.list_checkpoint_heights()?;
     bounds.retain(|height| (1..last_height).contains(height));
     let bounds = [&[0], &bounds[..], &[last_height]].concat();
-    let bounds = &bounds[bounds.partition_point(|height| *height < from_height) - 1..];
-    if bounds[0] == 0 && from_height > 1 {
+    if bounds[1] >= from_height && from_height > 1 {
         print_progress!(
             "the source has no archived checkpoint below --from-height {from_height}; starting at height 1"
         );
-    }
-    if bounds[0] > 0 {
-        // Nothing in the audit links the genesis to a later checkpoint.
-        arguments.network.trusted_header.take_if(|trusted| trusted.height == 0);
     }
     let program = match &arguments.program {
         Some(path) => resolve_program(path, Vec::new())?,
         None => arguments.executor.build_program()?,
     };
     let location = source::describe_location(&arguments.source)?;
-    let progress =
-        Progress::open(arguments.progress_file.clone(), chain_id, &program, location, last_height - bounds[0])?;
+    let progress = Progress::open(arguments.progress_file.clone(), chain_id, &program, location)?;
     let mut auditor = Auditor {
+        trusted_header: arguments.network.trusted_header,
+        bounds,
         arguments,
         genesis,
         program,
@@ -107,18 +107,15 @@ pub fn run_command(mut arguments: Arguments) -> Result<ExitCode> {
         failed_height: OnceLock::new(),
         branch: Default::default(),
     };
-    let reports =
-        auditor.audit_ranges(bounds).or_else(|error| auditor.audit_longest_branch(bounds[0], last_height, error))?;
-    let last = &reports[reports.len() - 1];
-    let trusted_header = auditor
-        .confirm_tip(bounds[0], &last.certified)
-        .with_context(|| format!("the audit FAILED: block {last_height} is not confirmed as the network's"))?;
+    let (reports, trusted_header) =
+        auditor.audit_history(auditor.bounds.clone()).or_else(|error| auditor.audit_longest_branch(error))?;
+    let (start_height, last) = (reports[0].start_height, &reports[reports.len() - 1]);
     auditor.progress.remove_file()?;
 
     let sum_counts = |get_count: fn(&RangeReport) -> usize| reports.iter().map(get_count).sum::<usize>();
-    let (first_height, change_count) = (bounds[0] + 1, reports.iter().map(|report| report.epoch_count).sum::<u64>());
+    let (first_height, change_count) = (start_height + 1, reports.iter().map(|report| report.epoch_count).sum::<u64>());
     print_line!("The audit passed: heights {first_height} to {last_height}, re-executed with {}", last.executor_name);
-    print_line!("  certificates  {}, over {change_count} membership changes", last_height - bounds[0]);
+    print_line!("  certificates  {}, over {change_count} membership changes", last_height - start_height);
     print_line!(
         "  transactions  {} signatures; {} settled, {} rejected",
         sum_counts(|report| report.signature_count),
@@ -141,14 +138,8 @@ impl Auditor {
         Ok(source)
     }
 
-    /// Returns `error` unless the store has both branches of a fork where it occurred. The new audit is one range,
-    /// because a checkpoint can belong to the other branch.
-    fn audit_longest_branch(
-        &mut self,
-        start_height: Height,
-        last_height: Height,
-        error: anyhow::Error,
-    ) -> Result<Vec<RangeReport>> {
+    /// Returns `error` unless the store has both branches of a fork where it occurred.
+    fn audit_longest_branch(&mut self, error: anyhow::Error) -> Result<(Vec<RangeReport>, String)> {
         let (Some(height), Source::Store(mut listing)) = (self.failed_height.take(), self.open_source()?) else {
             return Err(error);
         };
@@ -156,20 +147,72 @@ impl Auditor {
             return Err(error);
         }
         print_progress!("the store has two histories at height {height}; auditing the longer one");
-        self.branch = listing.trace_longest_branch(start_height + 1)?.ok_or(error)?;
-        self.audit_ranges(&[start_height, last_height])
+        if !listing.trace_longest_branch(height)? {
+            return Err(error);
+        }
+        self.branch = listing.branch;
+        self.audit_history(self.bounds.clone())
     }
 
-    /// Audits the heights between each two consecutive `bounds`.
-    fn audit_ranges(&mut self, bounds: &[Height]) -> Result<Vec<RangeReport>> {
-        let (queue, reports) = (Mutex::new(bounds.windows(2)), Mutex::new(Vec::new()));
+    /// Extends a selected branch down to `start_height`, and forgets the passed ranges of any other.
+    fn extend_branch(&mut self, start_height: Height) -> Result<()> {
+        let (false, Source::Store(mut listing)) = (self.branch.is_empty(), self.open_source()?) else { return Ok(()) };
+        ensure!(
+            listing.trace_longest_branch(start_height + 1)?,
+            "the audit FAILED: a block of the longer history above height {start_height} is damaged or missing"
+        );
+        self.branch = listing.branch.clone();
+        let mut source = Source::Store(listing);
+        self.progress
+            .retain_ranges(|header| source.read_header(header.height).is_ok_and(|own| own.as_ref() == Some(header)));
+        Ok(())
+    }
+
+    /// Returns the ranges, and the header that confirms them. The range before an unusable checkpoint continues past it.
+    fn audit_history(&mut self, mut bounds: Vec<Height>) -> Result<(Vec<RangeReport>, String)> {
+        let reports = loop {
+            let audited = &bounds[bounds.partition_point(|height| *height < self.arguments.from_height) - 1..];
+            // Nothing in the audit links the genesis to a later checkpoint.
+            self.arguments.network.trusted_header =
+                self.trusted_header.filter(|trusted| trusted.height > 0 || audited[0] == 0);
+            self.extend_branch(audited[0])?;
+            let (reports, unusable_heights) = self.audit_ranges(audited)?;
+            if unusable_heights.is_empty() {
+                break reports;
+            }
+            bounds.retain(|height| !unusable_heights.contains(height));
+        };
+        for (previous, next) in reports.iter().zip(&reports[1..]) {
+            if previous.certified.certificate.value != next.start_value {
+                let height = *self.failed_height.get_or_init(|| next.start_height);
+                bail!("the audit FAILED at height {height}: the checkpoint is not the result of the blocks before it");
+            }
+        }
+        let (last, last_height) = (&reports[reports.len() - 1].certified, bounds[bounds.len() - 1]);
+        let trusted_header = (self.confirm_tip(reports[0].start_height, last))
+            .inspect_err(|_| _ = self.failed_height.set(last_height))
+            .with_context(|| format!("the audit FAILED: block {last_height} is not confirmed as the network's"))?;
+        Ok((reports, trusted_header))
+    }
+
+    /// Audits the heights between each two consecutive `bounds`. Also returns the heights of the unusable checkpoints.
+    fn audit_ranges(&mut self, bounds: &[Height]) -> Result<(Vec<RangeReport>, Vec<Height>)> {
+        self.progress.reset_counter(bounds[bounds.len() - 1] - bounds[0]);
+        let (queue, reports, unusable_heights) =
+            (Mutex::new(bounds.windows(2)), Mutex::new(Vec::new()), Mutex::new(Vec::new()));
         let take_range = || queue.lock().next().filter(|_| self.failure.get().is_none());
         let run_job = || {
             while let Some(&[start_height, last_height]) = take_range() {
                 let resumed =
                     self.progress.resume_range(start_height, last_height, self.arguments.network.trusted_header);
-                match resumed.map_or_else(|| self.audit_range(start_height, last_height), Ok) {
-                    Ok(report) => reports.lock().push(report),
+                match resumed.map_or_else(|| self.audit_range(start_height, last_height), |report| Ok(Some(report))) {
+                    Ok(Some(report)) => reports.lock().push(report),
+                    Ok(None) => {
+                        print_progress!(
+                            "warning: checkpoint {start_height} is damaged or of another history; re-executing from an earlier one"
+                        );
+                        unusable_heights.lock().push(start_height);
+                    }
                     Err(error) => _ = self.failure.set(error),
                 }
             }
@@ -178,14 +221,7 @@ impl Auditor {
         self.failure.take().map_or(Ok(()), Err)?;
         let mut reports = reports.into_inner();
         reports.sort_by_key(|report| report.start_height);
-        for (previous, next) in reports.iter().zip(&reports[1..]) {
-            ensure!(
-                previous.certified.certificate.value == next.start_value,
-                "the audit FAILED at height {}: the checkpoint is not the result of the blocks before it",
-                next.start_height
-            );
-        }
-        Ok(reports)
+        Ok((reports, unusable_heights.into_inner()))
     }
 
     fn check_trusted_header(&self, tip: &ChainTip) -> Result<()> {
@@ -199,14 +235,15 @@ impl Auditor {
         Ok(())
     }
 
-    /// Audits the blocks after the checkpoint of `start_height`.
-    fn audit_range(&self, start_height: Height, last_height: Height) -> Result<RangeReport> {
+    /// Audits the blocks after the checkpoint of `start_height`. `None` if that is unusable.
+    fn audit_range(&self, start_height: Height, last_height: Height) -> Result<Option<RangeReport>> {
         let (arguments, chain_id) = (&self.arguments, self.genesis.compute_chain_id());
         let mut source = self.open_source()?;
         let download_directory = (start_height > 0).then(tempfile::tempdir).transpose()?;
         let (start, checkpoint_path) = if let Some(directory) = &download_directory {
             let path = directory.path().join("checkpoint");
-            (source.download_checkpoint(start_height, &path)?, path)
+            let Some(start) = source.download_checkpoint(start_height, &path)? else { return Ok(None) };
+            (start, path)
         } else {
             let devnet_path = arguments.network.devnet.as_ref().map(|directory| directory.join("genesis.json"));
             let genesis_path = arguments
@@ -217,7 +254,7 @@ impl Auditor {
                 .context("--genesis FILE is required")?;
             (self.genesis.build_tip(), arguments.checkpoint.clone().unwrap_or_else(|| locate_checkpoint(genesis_path)))
         };
-        self.check_trusted_header(&start)?;
+        self.check_trusted_header(&start).inspect_err(|_| _ = self.failed_height.set(start_height + 1))?;
         let thread_count = (rayon::current_num_threads() / usize::from(arguments.jobs)).clamp(1, MAX_EXECUTOR_THREADS);
         let mut audit = Audit::start(chain_id, start.clone(), &checkpoint_path, &self.program, thread_count)?;
         let mut certified = None;
@@ -241,7 +278,7 @@ impl Auditor {
             &audit,
             arguments.network.trusted_header,
         )?;
-        self.progress.record_range(&report).map(|()| report)
+        self.progress.record_range(&report).map(|()| Some(report))
     }
 
     /// Confirms the last audited block, whose hash chain covers all earlier ones and the checkpoint of `start_height`.

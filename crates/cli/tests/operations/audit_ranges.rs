@@ -77,11 +77,23 @@ impl TestArchive {
         paths
     }
 
-    /// Replaces the descriptor of height 32, under the name that its hash requires.
-    fn replace_checkpoint(&self, descriptor: &[u8]) {
-        let (path, hash) = (&self.list_objects("checkpoints")[1], Hash(Sha256::digest(descriptor).into()));
+    fn read_checkpoint(&self, height: usize) -> Vec<u8> {
+        fs::read(&self.list_objects("checkpoints")[height / 16 - 1]).unwrap()
+    }
+
+    /// Replaces the descriptor, under the name that its hash requires.
+    fn replace_checkpoint(&self, height: usize, descriptor: &[u8]) {
+        let (path, hash) =
+            (&self.list_objects("checkpoints")[height / 16 - 1], Hash(Sha256::digest(descriptor).into()));
         fs::remove_file(path).unwrap();
-        fs::write(path.with_file_name(format!("000000000032-000000000032-{hash}")), descriptor).unwrap();
+        fs::write(path.with_file_name(format!("{height:012}-{height:012}-{hash}")), descriptor).unwrap();
+    }
+
+    /// Swaps two validators in the descriptor. A second call restores it.
+    fn swap_validators(&self, height: usize) {
+        let (mut head, part_hashes): (Head, Vec<Hash>) = borsh::from_slice(&self.read_checkpoint(height)).unwrap();
+        Arc::make_mut(&mut Arc::make_mut(&mut head.tip).registry.membership).validators.swap(0, 1);
+        self.replace_checkpoint(height, &qledger_types::encode(&(head, part_hashes)));
     }
 }
 
@@ -109,13 +121,11 @@ fn trusted_header_below_the_checkpoint_confirms_nothing() {
 fn audit_resumes_after_a_failure_but_not_under_another_trusted_header() {
     let mut archive = TestArchive::create(1);
     let (workspace, command) = (&archive.workspace, archive.build_command(0, "--progress-file progress"));
-    let part_path = &archive.list_objects("state/000000000048")[0];
-    let part = fs::read(part_path).unwrap();
-    fs::write(part_path, "damaged").unwrap();
-    workspace.assert_failure(&command, 1, "cannot download checkpoint 48");
-    fs::write(part_path, part).unwrap();
-    // Only a resumed audit can pass without this checkpoint.
-    fs::remove_file(&archive.list_objects("state/000000000032")[0]).unwrap();
+    archive.swap_validators(48);
+    workspace.assert_failure(&command, 1, "height 48: the checkpoint does not match its header");
+    archive.swap_validators(48);
+    // Only a resumed audit can pass with this checkpoint.
+    archive.swap_validators(32);
     let progress = fs::read(workspace.get_path("progress")).unwrap();
     assert!(workspace.run_command(&command).contains("The audit passed: heights 1 to 64,"));
     fs::write(workspace.get_path("progress"), progress).unwrap();
@@ -133,7 +143,7 @@ fn audit_resumes_after_a_failure_but_not_under_another_trusted_header() {
 #[test]
 fn ranges_of_two_certified_histories_do_not_form_one() {
     let (archive, other) = (TestArchive::create(1), TestArchive::create(2));
-    archive.replace_checkpoint(&fs::read(&other.list_objects("checkpoints")[1]).unwrap());
+    archive.replace_checkpoint(32, &other.read_checkpoint(32));
     let paths = [&archive, &other].map(|archive| archive.list_objects("blocks/000000/000000000001").remove(0));
     let [first, second] =
         paths.each_ref().map(|path| borsh::from_slice::<Vec<Vec<u8>>>(&fs::read(path).unwrap()).unwrap());
@@ -152,10 +162,7 @@ fn ranges_of_two_certified_histories_do_not_form_one() {
 #[test]
 fn checkpoint_with_another_membership_fails() {
     let archive = TestArchive::create(1);
-    let descriptor = fs::read(&archive.list_objects("checkpoints")[1]).unwrap();
-    let (mut head, part_hashes): (Head, Vec<Hash>) = borsh::from_slice(&descriptor).unwrap();
-    Arc::make_mut(&mut Arc::make_mut(&mut head.tip).registry.membership).validators.swap(0, 1);
-    archive.replace_checkpoint(&qledger_types::encode(&(head, part_hashes)));
+    archive.swap_validators(32);
     let command = archive.build_command(64, "--from-height 33");
     archive.workspace.assert_failure(&command, 1, "height 32: the checkpoint does not match its header");
 }
@@ -165,7 +172,26 @@ fn test_bug_312_progress_resumes_only_an_unfinished_audit_of_the_same_source() {
     let archive = TestArchive::create(1);
     let (workspace, command) = (&archive.workspace, archive.build_command(0, "--progress-file progress"));
     workspace.run_command(&command);
-    fs::write(&archive.list_objects("state/000000000048")[0], "damaged").unwrap();
-    workspace.assert_failure(&command, 1, "cannot download checkpoint 48");
+    archive.swap_validators(48);
+    workspace.assert_failure(&command, 1, "height 48: the checkpoint does not match its header");
     workspace.assert_failure(&command.replace("audit archive", "audit data"), 1, "belongs to an audit of");
+}
+
+#[test]
+fn test_bug_900_checkpoint_of_another_history_is_skipped() {
+    let (archive, other) = (TestArchive::create(1), TestArchive::create(2));
+    archive.replace_checkpoint(32, &other.read_checkpoint(32));
+    let output = archive.workspace.run_command(&archive.build_command(64, "--from-height 40"));
+    assert!(output.contains("passed: heights 17 to 64,"), "{output}");
+}
+
+#[test]
+fn test_bug_917_damaged_checkpoints_fail_no_audit_of_intact_blocks() {
+    let archive = TestArchive::create(1);
+    fs::write(&archive.list_objects("state/000000000016")[0], "damaged").unwrap();
+    fs::remove_file(&archive.list_objects("state/000000000032")[0]).unwrap();
+    for options in ["--jobs 2", "--from-height 40"] {
+        let output = archive.workspace.run_command(&archive.build_command(0, options));
+        assert!(output.contains("passed: heights 1 to 64,"), "{output}");
+    }
 }

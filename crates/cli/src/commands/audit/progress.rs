@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use qledger_execution::Program;
-use qledger_types::{CertifiedHeader, ChainTip, Hash, Height, TrustedHeader, Value};
+use qledger_types::{CertifiedHeader, ChainTip, Hash, Header, Height, TrustedHeader, Value};
 
 use super::checks::Audit;
 use crate::output::print_progress;
@@ -78,13 +78,7 @@ fn decode_file(bytes: &[u8]) -> Option<ProgressFile> {
 }
 
 impl Progress {
-    pub fn open(
-        path: Option<PathBuf>,
-        chain_id: Hash,
-        program: &Program,
-        source_location: String,
-        total_height_count: u64,
-    ) -> Result<Self> {
+    pub fn open(path: Option<PathBuf>, chain_id: Hash, program: &Program, source_location: String) -> Result<Self> {
         let executor_command = format!("{} {}", program.path.display(), program.arguments.join(" "));
         let mut file = ProgressFile { chain_id, executor_command, source_location, reports: Vec::new() };
         if let Some(path) = path.as_ref().filter(|path| path.exists()) {
@@ -98,7 +92,7 @@ impl Progress {
             file = stored;
         }
         let counter = Mutex::new((0, Instant::now() + PROGRESS_INTERVAL));
-        let progress = Self { path, file: Mutex::new(file), total_height_count, counter };
+        let progress = Self { path, file: Mutex::new(file), total_height_count: 0, counter };
         // Finds an unwritable path before the first range is audited.
         progress.save_file(&progress.file.lock())?;
         Ok(progress)
@@ -109,6 +103,15 @@ impl Progress {
         let content = qledger_types::encode(file);
         let bytes = [FILE_MAGIC, &crc32fast::hash(&content).to_le_bytes(), &content].concat();
         qledger_files::write_atomically(path, &bytes).with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    pub fn reset_counter(&mut self, total_height_count: u64) {
+        (self.total_height_count, self.counter.get_mut().0) = (total_height_count, 0);
+    }
+
+    /// Forgets the ranges whose last header fails `is_kept`.
+    pub fn retain_ranges(&mut self, mut is_kept: impl FnMut(&Header) -> bool) {
+        self.file.get_mut().reports.retain(|report| is_kept(&report.certified.header));
     }
 
     pub fn add_heights(&self, height_count: u64) {

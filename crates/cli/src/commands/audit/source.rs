@@ -74,10 +74,11 @@ impl Source {
         }
     }
 
-    /// Returns a tip that its block hash and result determine. The next block's header holds both.
-    pub fn download_checkpoint(&self, height: Height, path: &Path) -> Result<ChainTip> {
+    /// Returns a tip that its block hash and result determine. The next block's header holds both. `None` if the
+    /// checkpoint is damaged, or of another branch.
+    pub fn download_checkpoint(&mut self, height: Height, path: &Path) -> Result<Option<ChainTip>> {
         let Self::Store(listing) = self else { bail!("a data directory has no archived checkpoint") };
-        let Head { tip, certified } = listing.download_checkpoint(height, path)?;
+        let Some(Head { tip, certified }) = listing.download_checkpoint(height, path)? else { return Ok(None) };
         let is_consistent = certified.is_some_and(|CertifiedHeader { header, certificate }| {
             header.height == height
                 && *tip == build_tip(&header, certificate.value.result, tip.registry.clone())
@@ -85,7 +86,7 @@ impl Source {
                 && tip.registry.progress.compute_hash() == header.next_progress_hash
         });
         ensure!(is_consistent, "the audit FAILED at height {height}: the checkpoint does not match its header");
-        Ok(Arc::unwrap_or_clone(tip))
+        Ok(Some(Arc::unwrap_or_clone(tip)))
     }
 
     pub fn read_header(&mut self, height: Height) -> Result<Option<Header>> {

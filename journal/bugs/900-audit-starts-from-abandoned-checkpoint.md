@@ -1,0 +1,14 @@
+# Bug 900: `audit --from-height` starts from an abandoned branch's checkpoint
+
+A model tester found it on a615e57. On a store with two branches, 4 of 10 audits of a correct history failed.
+
+**Cause.** The second attempt of bug 809 selected the blocks' branch, but kept the first checkpoint that downloaded.
+
+**Fix.** An audit uses a checkpoint only if the next block names it as its parent. Otherwise the range before it continues, which only re-executes more.
+The second attempt therefore has ranges too. It also follows a failed confirmation, since all ranges can now pass on the abandoned branch.
+
+Checking every checkpoint before the first range was rejected, because it would delay a resumed audit by a read for each.
+
+**Test.** `test_bug_900_*` in `crates/cli/tests/operations/audit_ranges.rs`.
+
+**Cost.** The range before a skipped checkpoint is executed twice.

@@ -1,0 +1,22 @@
+# Bug 912: After the clocks jump a day ahead, a pruning node pays a recent order again
+
+A model tester found it on a615e57. All clocks were two days ahead for 8 s. An order then settled a second time, 38 s after the first.
+
+**Cause.** Block times alone measured the day. The node deleted its payment ids, and took the day for searched.
+
+**Fix.** A deletion also needs a measure without a wall clock: a day's worth of block intervals, or a day on the monotonic clock. Admission and backfill accept
+that or the local clock, and evaluate it again each time, so a corrected clock reopens the gap.
+
+| Option, compared by reasoning | Result |
+|---|---|
+| The lower of the head's time and the local clock | The node's clock jumped too. A clock far behind would also fetch the whole history |
+| Ignore forward steps of the local clock | A node that starts before its clock is set would never delete an id |
+| Heights alone | Blocks that are slower than their interval would keep several days |
+| **Heights or uptime for deletions, and also the clock for admission** | Chosen |
+
+**Limits.** While its own clock is a day ahead too, a node that lacks the ids from before the jump does not wait for them. If blocks are faster than the current interval
+during such a jump, a day's worth of heights is less than a day.
+
+**Test.** `testing/regressions/test_bug_912_*.py`, and `test_bug_912_*` in `crates/storage/tests/ledger/pruned_payments.rs`.
+
+**Cost.** After a long halt, or in the first day after a restart on a chain with slow blocks, a node keeps ids for up to a day longer (by reasoning).
