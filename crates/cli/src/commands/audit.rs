@@ -143,7 +143,7 @@ impl Auditor {
         let (Some(height), Source::Store(mut listing)) = (self.failed_height.take(), self.open_source()?) else {
             return Err(error);
         };
-        if !listing.has_conflict(height)? && !listing.has_conflict(height - 1)? {
+        if !self.branch.is_empty() || !listing.has_conflict(height)? && !listing.has_conflict(height - 1)? {
             return Err(error);
         }
         print_progress!("the store has two histories at height {height}; auditing the longer one");
@@ -189,8 +189,18 @@ impl Auditor {
             }
         }
         let (last, last_height) = (&reports[reports.len() - 1].certified, bounds[bounds.len() - 1]);
-        let trusted_header = (self.confirm_tip(reports[0].start_height, last))
-            .inspect_err(|_| _ = self.failed_height.set(last_height))
+        // Every range can pass on an abandoned branch, whose confirmation would record a conflict with the network.
+        if self.branch.is_empty()
+            && self.trusted_header.is_none_or(|trusted| trusted.height != last_height)
+            && let Source::Store(mut listing) = self.open_source()?
+            && listing.has_conflict(last_height)?
+            && listing.trace_longest_branch(last_height)?
+        {
+            print_progress!("the store has two histories at height {last_height}; auditing the longer one");
+            self.branch = listing.branch;
+            return self.audit_history(self.bounds.clone());
+        }
+        let trusted_header = self.confirm_tip(reports[0].start_height, last)
             .with_context(|| format!("the audit FAILED: block {last_height} is not confirmed as the network's"))?;
         Ok((reports, trusted_header))
     }
