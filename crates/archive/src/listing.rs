@@ -196,7 +196,8 @@ impl ArchiveListing {
                 Ok(None) => {}
                 Err(error) if matches!(error.downcast_ref(), Some(ArchiveError::Damaged(_))) => {}
                 result => {
-                    return result.with_context(|| format!("cannot download checkpoint {height} to {}", path.display()));
+                    return result
+                        .with_context(|| format!("cannot download checkpoint {height} to {}", path.display()));
                 }
             }
         }

@@ -200,7 +200,8 @@ impl Auditor {
             self.branch = listing.branch;
             return self.audit_history(self.bounds.clone());
         }
-        let trusted_header = self.confirm_tip(reports[0].start_height, last)
+        let trusted_header = self
+            .confirm_tip(reports[0].start_height, last)
             .with_context(|| format!("the audit FAILED: block {last_height} is not confirmed as the network's"))?;
         Ok((reports, trusted_header))
     }
