@@ -51,6 +51,7 @@ def test_bug_917_node_check_fails_on_a_denial_and_warns_of_an_outage_and_of_expo
         configure_bucket(cluster, start_refusing_server(cluster, 503, []), 0o644)
         output = cluster.run_command(command_line)
         assert "has mode 0644" in output
+        assert "cannot archive until archive_store answers" in output
 
 
 def test_bug_917_only_a_set_group_id_store_is_shared_with_its_group():

@@ -92,7 +92,10 @@ fn check_config(path: &Path) -> Result<()> {
         }
     }
     let role = describe_role(&config, &genesis)?;
-    qledger_node::check_dependencies(&config, &genesis, |name| BuiltInExecutor::from_str(name, false).is_ok())?;
+    let is_built_in = |name: &str| BuiltInExecutor::from_str(name, false).is_ok();
+    if let Some(warning) = qledger_node::check_dependencies(&config, &genesis, is_built_in)? {
+        print_line!("warning: {warning}");
+    }
     print_line!("{} is valid", path.display());
     print_line!("  network  {:?}, chain {}", genesis.network_name, genesis.compute_chain_id());
     print_line!("  role     {role}");
