@@ -13,7 +13,7 @@ use crate::connection::run_async;
 use crate::output::{ExitStatusContext, UNKNOWN_OUTCOME_STATUS, convert_to_exit_code, print_progress};
 use crate::sending::{
     Report, ResultOptions, load_key_unless_decided, mark_unknown, parse_creation_time, require_receipt,
-    wait_for_outcome,
+    run_until_interrupt, wait_for_outcome,
 };
 
 #[derive(clap::Args)]
@@ -85,7 +85,8 @@ pub fn run_cancel(CancelArguments { key, lookup }: CancelArguments) -> Result<Ex
         report.write_receipt(&client, receipt).await?;
         let mut is_settled = outcome.is_settled();
         if receipt.kind == TransactionKind::Hold {
-            let state = mark_unknown(client.get_payment_view(receipt).await.map_err(Into::into))?.state;
+            let view = run_until_interrupt(client.get_payment_view(receipt)).await;
+            let state = mark_unknown(view.and_then(|view| Ok(view?)))?.state;
             if state == PaymentState::Held {
                 print_progress!("error: the hold is open, and may still be posted; end it with `qledger hold void`");
                 return Ok(UNKNOWN_OUTCOME_STATUS.into());

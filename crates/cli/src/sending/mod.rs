@@ -13,6 +13,7 @@ use anyhow::{Context, Result};
 use qledger_client::{CheckOptions, Client, Payment, TransactionOutcome};
 use qledger_schema::{TransactionRequest, is_named_by_hold};
 use qledger_types::{AccountId, Action, SigningKey, Transaction, TransactionBody};
+use tokio::sync::OnceCell;
 
 pub use self::keys::*;
 pub use self::options::*;
@@ -128,13 +129,16 @@ pub async fn load_key_unless_decided(
     }
 }
 
-/// Fails on SIGINT or SIGTERM, because a silent exit would invite a second payment.
+/// Fails on SIGINT or SIGTERM, because a silent exit would invite a second payment. The handlers stay installed, so
+/// every later wait of the command must use this function too. One signal ends all of them.
 pub async fn run_until_interrupt<T>(submission: impl Future<Output = T>) -> Result<T> {
-    let interrupts = Interrupts::install_handlers()?;
+    static INTERRUPTS: OnceCell<Interrupts> = OnceCell::const_new();
+    static FIRST_SIGNAL: OnceCell<()> = OnceCell::const_new();
+    let interrupts = INTERRUPTS.get_or_try_init(async || Interrupts::install_handlers()).await?;
     tokio::select! {
         biased;
         output = submission => Ok(output),
-        () = interrupts.wait_for_signal() => anyhow::bail!("interrupted by a signal"),
+        () = FIRST_SIGNAL.get_or_init(|| interrupts.wait_for_signal()) => anyhow::bail!("interrupted by a signal"),
     }
 }
 

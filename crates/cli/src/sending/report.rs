@@ -8,7 +8,7 @@ use qledger_client::{Client, TransactionOutcome};
 use qledger_schema::{PaymentView, ReceiptView};
 use qledger_types::TransactionKind;
 
-use super::ResultOptions;
+use super::{ResultOptions, run_until_interrupt};
 use crate::commands::transfer::{prepare_proof_file, save_proof};
 use crate::output::{
     ExitStatusContext, NOT_PAID_STATUS, UNKNOWN_OUTCOME_STATUS, convert_to_exit_code, print_json, print_line,
@@ -52,7 +52,8 @@ impl Report {
             // A hold's view changes, and a retry must print the same document.
             print_json(receipt)?;
         } else {
-            let view = client.get_payment_view(receipt).await.unwrap_or_else(|error| {
+            let view = run_until_interrupt(client.get_payment_view(receipt)).await;
+            let view = view.and_then(|view| Ok(view?)).unwrap_or_else(|error| {
                 print_progress!("warning: cannot read the related receipts: {error}");
                 PaymentView::new(receipt, None)
             });
@@ -81,7 +82,7 @@ impl Report {
     /// The exit status must describe the payment, so a failure is only reported.
     pub async fn write_proof(&self, client: &Client, receipt: &ReceiptView) {
         if let Some(file) = &self.proof_file
-            && let Err(error) = save_proof(client, receipt, file, false).await
+            && let Err(error) = run_until_interrupt(save_proof(client, receipt, file, false)).await.flatten()
         {
             let advice = format!("the receipt was not saved; use `qledger receipt {} --output FILE`", receipt.id);
             report_output_failure(&error.context(advice));
