@@ -2,10 +2,13 @@
 
 use std::ops::Range;
 
+use futures_util::FutureExt;
 use qledger_schema::{ErrorCode, PaymentView, ReceiptView, Related};
-use qledger_types::{AccountId, Action, Height, TransactionKind};
+use qledger_types::{AccountId, Action, Height, PaymentId, Reference, TransactionKind};
 
 use crate::failover::Fanout;
+use crate::fetch::ReceiptClaim;
+use crate::payment_lookup::fetch_statuses;
 use crate::reference_check::Purpose;
 use crate::submit::build_detail;
 use crate::{Client, ClientError, Payment, RawClient, RequestKind, SentPayments, TransactionOutcome};
@@ -39,8 +42,9 @@ impl Client {
     /// The related receipts of the hold that `action` posts or voids. An empty list proves nothing: it also follows
     /// any error that is not fatal.
     pub async fn find_hold_release(&self, from: AccountId, action: Action) -> Result<Vec<ReceiptView>, ClientError> {
-        let (Action::Post { hold_reference, .. } | Action::Void { hold_reference }) = action else {
-            return Ok(Vec::new());
+        let release = Box::pin(self.find_claimed_release(from, action)).await?;
+        let Some(hold_reference) = get_hold_reference(action).filter(|_| release.is_empty()) else {
+            return Ok(release);
         };
         let lookup = async {
             let (hold, height) = (Payment::new(from, hold_reference, Action::Cancel), self.get_signing_height().await?);
@@ -49,7 +53,32 @@ impl Client {
                 _ => Ok(Vec::new()),
             }
         };
-        lookup.await.or_else(|error| if error.is_fatal() { Err(error) } else { Ok(Vec::new()) })
+        lookup.boxed().await.or_else(require_recoverable)
+    }
+
+    /// Like [`Self::find_hold_release`], but only proves what the prompt nodes claim (K4). A release names its hold, so
+    /// no node needs the block that created the hold.
+    pub async fn find_claimed_release(&self, from: AccountId, action: Action) -> Result<Vec<ReceiptView>, ClientError> {
+        let Some(reference) = get_hold_reference(action) else { return Ok(Vec::new()) };
+        let id = PaymentId { from, reference };
+        let lookup = async {
+            let height = self.get_signing_height().await?;
+            let attempt = |node: RawClient| async move {
+                let node = node.with_min_height(height);
+                let Some(claim) = fetch_statuses(&node, &[id]).await?.remove(0).release else { return Ok(None) };
+                // Proved by the claiming node, so that a false claim delays the call no longer than a silent node.
+                let claim = ReceiptClaim { id: claim.id, height: claim.height, index: claim.index };
+                let receipts = self.fetch_claimed_receipts(&node, std::slice::from_ref(&claim)).await?;
+                let release = ReceiptView::new(claim.height, claim.index, &receipts[0]);
+                Ok(release.list_release_indexes().filter(|_| release.get_payment_id() == id).zip(Some(claim.height)))
+            };
+            let answers = self.node_set.collect_answers(RequestKind::Read, Fanout::All, attempt).await?;
+            match answers.into_iter().find_map(|(_, position)| position) {
+                Some((indexes, height)) => self.get_receipt_range(height, indexes).await,
+                None => Ok(Vec::new()),
+            }
+        };
+        self.limit_batch(1, lookup).await.or_else(require_recoverable)
     }
 
     /// For a hold, its release and then the post or void that caused it. For a leg, its whole group.
@@ -80,7 +109,7 @@ impl Client {
         let height = self.get_latest_header().await?.height;
         let attempt = |node: RawClient| async move {
             let node = node.with_min_height(height);
-            let status = crate::payment_lookup::fetch_statuses(&node, &[hold.get_payment_id()]).await?.remove(0);
+            let status = fetch_statuses(&node, &[hold.get_payment_id()]).await?.remove(0);
             node.check_min_height(status.height)?;
             if status.release.is_none() && status.known_from > hold.height {
                 let message = format!("the node lacks blocks since the hold of height {}", hold.height);
@@ -106,4 +135,15 @@ impl Client {
             None => Ok(Vec::new()),
         }
     }
+}
+
+fn get_hold_reference(action: Action) -> Option<Reference> {
+    match action {
+        Action::Post { hold_reference, .. } | Action::Void { hold_reference } => Some(hold_reference),
+        _ => None,
+    }
+}
+
+fn require_recoverable(error: ClientError) -> Result<Vec<ReceiptView>, ClientError> {
+    if error.is_fatal() { Err(error) } else { Ok(Vec::new()) }
 }

@@ -95,9 +95,12 @@ impl ReceiptView {
 
     /// The indexes of `release` and of the post or void that caused it, or `None` if it did not release this hold.
     pub fn locate_release(&self, release: &Self) -> Option<Range<u32>> {
-        let receipt_count = if release.cause? == ReleaseCause::Expiry { 1 } else { 2 };
         let is_later = (release.height, release.index) > (self.height, self.index);
-        (is_later && release.get_payment_id() == self.get_payment_id())
-            .then(|| release.index..release.index + receipt_count)
+        release.list_release_indexes().filter(|_| is_later && release.get_payment_id() == self.get_payment_id())
+    }
+
+    /// The indexes of this release and of the post or void that caused it, or `None` for another kind.
+    pub fn list_release_indexes(&self) -> Option<Range<u32>> {
+        Some(self.index..self.index + if self.cause? == ReleaseCause::Expiry { 1 } else { 2 })
     }
 }

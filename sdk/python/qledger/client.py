@@ -306,7 +306,7 @@ class Client:
         if isinstance(action, Post | Void):
             self.get_latest_header()
             encoded = encode_action(action)
-            release = self._components.resolver.comparator.releases.find_for_action(
+            release = self._components.resolver.comparator.releases.find_claimed_release(
                 check_integer("sender", sender, 32), encoded
             )
             if isinstance(outcome := decide_outcome(encoded, None, None, release), Settled):

@@ -20,9 +20,30 @@ class ReleaseFinder:
         if action.kind not in (POST_KIND, VOID_KIND):
             return []
         order = Order((sender, action.target[:16]), encode_action(Cancel()))
+        if release := self.find_claimed_release(sender, action):
+            return release
         try:
             hold = self.index.session.run_steps(self.index.find_results([order])).results.get(order.id)
             return self.find_for_hold(hold) if hold and hold.kind == "hold" and hold.reason is None else []
+        except (*NODE_ERRORS, UnavailableError):
+            return []
+
+    def find_claimed_release(self, sender: int, action: EncodedAction) -> list[Receipt]:
+        """Like `find_for_action`, but only prove what the prompt nodes claim (K4).
+
+        A release names its hold, so no node needs the block that created the hold.
+        """
+        order = Order((sender, action.target[:16]), encode_action(Cancel()))
+
+        def fetch_release(node: Node) -> Receipt | None:
+            [status] = self.index.fetch_statuses(node, [order])
+            if status.release is None:
+                return None
+            [release] = self.index.reader.fetch_receipts(node, [status.release])
+            return release if (release.kind, release.sender, release.reference) == ("release", *order.id) else None
+
+        try:
+            return self._add_cause(next(filter(None, self.index.session.ask_every_node(fetch_release).values()), None))
         except (*NODE_ERRORS, UnavailableError):
             return []
 
@@ -36,6 +57,9 @@ class ReleaseFinder:
         release = next(filter(None, answers.values()), None)
         if release is None and len(answers) < len(session.nodes.urls):
             release = self.index.statements.find_release(hold)
+        return self._add_cause(release)
+
+    def _add_cause(self, release: Receipt | None) -> list[Receipt]:
         if release is None:
             return []
         if release.detail == EXPIRY_CAUSE:

@@ -75,7 +75,7 @@ impl ReleaseArguments {
         let client = mark_unknown(self.options.result.build_client())?;
         run_async(async {
             // A hold is released once, so sending is safe even if this lookup misses the release.
-            let release = client.find_hold_release(self.from, action).await?;
+            let release = client.find_claimed_release(self.from, action).await?;
             let (outcome, advice) =
                 match decide_outcome(action, OrderEvidence { release: &release, ..Default::default() }) {
                     first if first.is_settled() => (first, String::new()),
