@@ -386,6 +386,12 @@ impl Client {
             let progress = tracker.progress.lock();
             progress.outcome.is_none() && progress.expiry_report_count > 0
         }));
+        // A group is atomic, so the statement of its first sender shows whether it has settled.
+        let (later_legs, reported): (Vec<_>, Vec<_>) = reported.into_iter().partition(|tracker| {
+            policy == ExpiryPolicy::ReadStatement
+                && matches!(tracker.transaction.body.parse_action(), Ok(Action::Leg { leg_index: 1.., .. }))
+        });
+        later_legs.iter().for_each(|leg| leg.set_outcome(TransactionOutcome::from_error(EXPIRY_MESSAGE)));
         let bodies = Vec::from_iter(reported.iter().map(|tracker| tracker.transaction.body));
         let outcomes = self.decide_expired_bodies(&bodies).await?;
         let allows_retry = policy == ExpiryPolicy::ReadStatement && self.get_window().is_ok();

@@ -78,11 +78,15 @@ class OutcomeResolver:
         trackers_by_sender: dict[int, list[Tracker]] = {}
         for tracker in trackers:
             trackers_by_sender.setdefault(tracker.transaction.payment_id[0], []).append(tracker)
+
+        def read_statement(sender: int) -> None:
+            selected = trackers_by_sender[sender]
+            receipts = self.index.statements.find_transactions(sender, [item.transaction for item in selected])
+            for tracker in selected:
+                tracker.receipt = receipts.get(tracker.id, tracker.receipt)
+
         try:
-            for sender, selected in trackers_by_sender.items():
-                receipts = self.index.statements.find_transactions(sender, [item.transaction for item in selected])
-                for tracker in selected:
-                    tracker.receipt = receipts.get(tracker.id, tracker.receipt)
+            self.index.session.nodes.workers.map_concurrently(read_statement, list(trackers_by_sender))
         except QledgerError as error:
             for tracker in trackers:
                 tracker.is_expired, tracker.failure = False, str(error)

@@ -13,7 +13,7 @@ use super::batch::{Order, Registration, RowId};
 use super::sender::{CHUNK_SIZE, Sender};
 
 /// Each takes several round trips, also for an empty statement.
-const MAX_CONCURRENT_SEARCHES: usize = 32;
+pub const MAX_CONCURRENT_SEARCHES: usize = 32;
 
 impl Sender {
     /// Fails if a sender has paid a row of this batch that neither the file nor the journal has.

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
+use futures_util::{StreamExt, stream};
 use qledger_client::SentPayments;
 use qledger_schema::ReceiptView;
 use qledger_types::{AccountId, MAX_LIFETIME, TransactionKind};
@@ -11,6 +12,7 @@ use qledger_types::{AccountId, MAX_LIFETIME, TransactionKind};
 use super::attempt::Attempt;
 use super::batch::{Order, build_alias_search};
 use super::sender::{MAX_CONCURRENT_CHUNKS, Sender};
+use super::unrecorded::MAX_CONCURRENT_SEARCHES;
 
 impl Sender {
     /// Fails if journaled bytes can still settle beside the unique payments of another copy (K26).
@@ -62,7 +64,8 @@ impl Sender {
         for order in orders {
             rows_by_sender.entry(order.row.from).or_default().insert((Some(order.row.to), order.row.amount));
         }
-        for (from, rows) in rows_by_sender {
+        let journaled_ids = &journaled_ids;
+        let search_statement = |(from, rows): (AccountId, HashSet<_>)| async move {
             let is_equal_payment = |receipt: &ReceiptView| {
                 !receipt.unique
                     && receipt.kind == TransactionKind::Transfer
@@ -71,9 +74,13 @@ impl Sender {
                     && !journaled_ids.contains(&receipt.id)
             };
             let find_payment = |sent: &SentPayments| sent.list_receipts().find(is_equal_payment);
-            let payment = self.client.read_sent_payments(from, bound, last_height, find_payment).await;
+            self.client.read_sent_payments(from, bound, last_height, find_payment).await
+        };
+        let searches = Vec::from_iter(rows_by_sender.into_iter().map(search_statement));
+        let mut results = stream::iter(searches).buffer_unordered(MAX_CONCURRENT_SEARCHES);
+        while let Some(payment) = results.next().await {
             let message = "cannot verify that the batch was not paid under rule version 1; give its --created-at";
-            if let Some(ReceiptView { to: Some(to), amount, height, .. }) = payment.context(message)? {
+            if let Some(ReceiptView { from, to: Some(to), amount, height, .. }) = payment.context(message)? {
                 bail!(
                     "this batch may have been paid under rule version 1: account {from} paid {} to account {to} in \
                      block {height}. Continue that batch with its --journal. If this one was created after the upgrade \
