@@ -1,6 +1,6 @@
 //! Finds a payment's result by its reference (K17, K18).
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use futures_util::future::join_all;
 use qledger_schema::{ErrorCode, PaymentStatus, ReceiptView};
@@ -20,16 +20,18 @@ pub(crate) type PaymentResults = HashMap<PaymentId, ReceiptView>;
 
 pub(crate) struct IndexSearch {
     pub receipts: PaymentResults,
-    /// The listed nodes that did not answer, or lack history for a payment.
+    /// The listed nodes that did not answer with the history that the scope requires.
     pub missing_indexes: Vec<usize>,
+    /// For each payment, the other nodes that lack its history.
+    pub pruned_indexes: HashMap<PaymentId, BTreeSet<usize>>,
 }
 
 /// Which nodes a search asks, and how long it waits for them.
 #[derive(Clone, Copy)]
 pub(crate) enum IndexScope<'a> {
-    /// The listed nodes, as long as K4 waits. One must answer, with the history if `needs_history` is set.
+    /// The listed nodes, as long as K4 waits. One must answer, with a payment's history if `needs_history` is set.
     Prompt { needs_history: bool },
-    /// Each of these nodes, until it answers or the timeout passes.
+    /// Each of these nodes, until it answers with every payment's history or the timeout passes.
     Each(&'a [usize]),
 }
 
@@ -55,18 +57,19 @@ impl Client {
                 // The receipts of a node without the whole history count too.
                 answers.lock().insert(node.get_url().to_owned(), Vec::from_iter(claims));
                 statuses.iter().try_for_each(|status| node.check_min_height(status.height))?;
-                match scope {
-                    IndexScope::Prompt { needs_history: false } => Ok(()),
-                    _ => self.check_history(&node, payments, &statuses),
-                }
+                self.check_history(&node, payments, &statuses, scope)
             }
         };
+        let mut pruned_indexes = HashMap::<_, BTreeSet<_>>::new();
         let mut missing_indexes: Vec<_> = if let IndexScope::Each(indexes) = scope {
             let requests = indexes.iter().map(|index| self.retry_node(*index, &attempt));
             indexes.iter().zip(join_all(requests).await).filter(|(_, is_ok)| !is_ok).map(|(index, _)| *index).collect()
         } else {
-            let complete_answers = self.node_set.collect_answers(kind, Fanout::All, attempt).await?;
-            self.node_set.list_indexes(0).filter(|index| !complete_answers.contains(&(*index, ()))).collect()
+            let pruned_ids = BTreeMap::from_iter(self.node_set.collect_answers(kind, Fanout::All, attempt).await?);
+            for (index, ids) in &pruned_ids {
+                ids.iter().for_each(|id| pruned_indexes.entry(*id).or_default().extend([*index]));
+            }
+            self.node_set.list_indexes(0).filter(|index| !pruned_ids.contains_key(index)).collect()
         };
         let (mut answers, mut receipts, mut last_error) = (answers.into_inner(), HashMap::new(), None);
         let mut errors_by_height = HashMap::new();
@@ -86,13 +89,13 @@ impl Client {
         if let (Some(error), IndexScope::Prompt { .. }, false) = (last_error, scope, has_answer) {
             return Err(error);
         }
-        self.state.save_head().await.map(|()| IndexSearch { receipts, missing_indexes })
+        self.state.save_head().await.map(|()| IndexSearch { receipts, missing_indexes, pruned_indexes })
     }
 
     /// Returns whether `attempt` succeeds at one node before a permanent error or the timeout.
     async fn retry_node<F>(&self, node_index: usize, attempt: impl Fn(RawClient) -> F) -> bool
     where
-        F: Future<Output = Result<(), ClientError>>,
+        F: Future<Output = Result<Vec<PaymentId>, ClientError>>,
     {
         let retries = async {
             loop {
@@ -105,23 +108,29 @@ impl Client {
         tokio::time::timeout(self.get_step_timeout(), retries).await.unwrap_or(false)
     }
 
-    /// Fails if `node` lacks a block that could change the result that it reports for a payment.
+    /// Lists the payments for which `node` lacks a block that could change the result that it reports. Fails if `scope`
+    /// does not accept that.
     fn check_history(
         &self,
         node: &RawClient,
         payments: &[Payment],
         statuses: &[PaymentStatus],
-    ) -> Result<(), ClientError> {
+        scope: IndexScope<'_>,
+    ) -> Result<Vec<PaymentId>, ClientError> {
         let window = self.get_window().ok();
-        for (payment, PaymentStatus { known_from, receipt, .. }) in payments.iter().zip(statuses) {
-            if get_search_start(payment, receipt.as_ref(), window)
-                .is_some_and(|start| known_from.saturating_sub(1) > start)
-            {
-                let message = format!("the node knows references only from height {known_from}");
-                return Err(node.build_api_error(build_detail(ErrorCode::HistoryUnavailable, message)));
-            }
+        let pruned = Vec::from_iter(payments.iter().zip(statuses).filter(|(payment, status)| {
+            get_search_start(payment, status.receipt.as_ref(), window)
+                .is_some_and(|start| status.known_from.saturating_sub(1) > start)
+        }));
+        let is_accepted = match scope {
+            IndexScope::Prompt { needs_history } => !needs_history || pruned.len() < payments.len(),
+            IndexScope::Each(_) => false,
+        };
+        if let Some((_, PaymentStatus { known_from, .. })) = pruned.first().filter(|_| !is_accepted) {
+            let message = format!("the node knows references only from height {known_from}");
+            return Err(node.build_api_error(build_detail(ErrorCode::HistoryUnavailable, message)));
         }
-        Ok(())
+        Ok(pruned.iter().map(|(payment, _)| payment.id).collect())
     }
 }
 

@@ -1,10 +1,10 @@
 //! The one decision whether a caller's reference may be signed (K17).
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::OnceLock;
 
-use futures_util::future::{Either, select};
-use futures_util::{StreamExt, stream};
+use futures_util::future::{Either, select, try_join_all};
+use futures_util::{FutureExt, StreamExt, stream};
 use qledger_schema::{MAX_PAYMENT_LOOKUPS, ReceiptView};
 use qledger_types::{AccountId, Action, Height, MAX_LIFETIME, PaymentId};
 
@@ -247,7 +247,40 @@ impl Client {
         purpose: Purpose,
     ) -> Result<ReferenceSearch, ClientError> {
         let prompt = Box::pin(self.search_indexes(payments, IndexScope::Prompt { needs_history: true })).await;
-        let IndexSearch { receipts, missing_indexes } = prompt.map_err(|error| mark_unverified(error, None))?;
+        let IndexSearch { receipts, missing_indexes, pruned_indexes } =
+            prompt.map_err(|error| mark_unverified(error, None))?;
+        // A node that lacks one payment's history still denies the others. One leg decides a group, so those stay together.
+        let group_indexes = BTreeSet::from_iter(pruned_indexes.values().flatten().copied());
+        let mut payments_by_missing = BTreeMap::<BTreeSet<usize>, Vec<Payment>>::new();
+        for payment in payments {
+            let pruned =
+                if purpose == Purpose::SigningGroup { Some(&group_indexes) } else { pruned_indexes.get(&payment.id) };
+            let missing = missing_indexes.iter().chain(pruned.into_iter().flatten()).copied().collect();
+            payments_by_missing.entry(missing).or_default().push(*payment);
+        }
+        let searches = Vec::from_iter(payments_by_missing.iter().map(|(missing, payments)| {
+            let receipts = payments.iter().filter_map(|payment| Some((payment.id, receipts.get(&payment.id)?.clone())));
+            let missing_indexes = missing.iter().copied().collect();
+            self.complete_search(payments, receipts.collect(), missing_indexes, height, find_alias, purpose).boxed()
+        }));
+        let mut search = ReferenceSearch::default();
+        for part in try_join_all(searches).await? {
+            search.receipts.extend(part.receipts);
+            search.errors.extend(part.errors);
+        }
+        Ok(search)
+    }
+
+    /// Steps 4 and 5 of K17. Every node outside `missing_indexes` has answered with the history of all `payments`.
+    async fn complete_search(
+        &self,
+        payments: &[Payment],
+        receipts: PaymentResults,
+        missing_indexes: Vec<usize>,
+        height: Height,
+        find_alias: Option<AliasSearch<'_>>,
+        purpose: Purpose,
+    ) -> Result<ReferenceSearch, ClientError> {
         if missing_indexes.is_empty() {
             return Ok(ReferenceSearch { receipts, errors: HashMap::new() });
         }

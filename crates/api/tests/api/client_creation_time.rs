@@ -49,3 +49,28 @@ async fn bug_834_future_creation_time_fails_only_its_own_payment() {
     let has_reason = |index: usize, text| matches!(&outcomes[index], TransactionOutcome::Unknown { reason } if reason.contains(text));
     assert!(has_reason(0, "no node gave a valid answer") && has_reason(1, "in the future"), "{outcomes:?}");
 }
+
+#[tokio::test]
+async fn test_bug_907_bound_before_the_history_fails_only_its_own_payment() {
+    let archive = TestNode::with_rules(Rules { max_lifetime_ms: 16_000, ..Rules::default() });
+    archive.finalize_empty_blocks(100).await;
+    let raise_known_from = |path: &str, body: &mut Vec<u8>| {
+        if path == "/v1/payments/lookup" {
+            *body = String::from_utf8_lossy(body).replace("\"known_from\":1,", "\"known_from\":6,").into();
+        }
+    };
+    let archive_api = archive.serve_api().await;
+    let pruned_api = start_lying_node(&archive_api, raise_known_from).await;
+    // The window covers neither bound.
+    let payments = [1, 10].map(|height| Payment {
+        unused_through: Some(height.into()),
+        ..Payment::new(1, Reference([height; 16]), Action::Transfer { to: 2, amount: 5 })
+    });
+    for apis in [&[&pruned_api][..], &[&archive_api, &pruned_api]] {
+        let client = archive.build_client(apis, Duration::from_secs(5));
+        // No block is finalized, so the payment that may be signed is submitted and times out.
+        let outcomes = client.send_payments(&payments, &|id| Arc::new(derive_key(id))).await;
+        let is_unverified = |outcome| matches!(outcome, TransactionOutcome::Unknown { reason } if reason.contains("archive node and try"));
+        assert_eq!(Vec::from_iter(outcomes.iter().cloned().map(is_unverified)), [true, false], "{outcomes:?}");
+    }
+}
