@@ -1,4 +1,4 @@
-"""Every member command and SDK call ends near its timeout, with a documented outcome, whatever its only node does.
+"""Every command that asks a node, and every SDK call, ends near its timeout, with a documented outcome, whatever its only node does.
 
 crates/api/tests/api/client_timeouts.rs covers the Rust library, and the test of bug 520 a name server that is silent.
 """
@@ -12,17 +12,20 @@ from concurrent.futures import wait
 import pytest
 
 from cluster import Cluster, finish_command
-from cluster_clients import create_client, format_current_time, open_account
+from cluster_clients import create_client, format_current_time, open_account, store_signed_transfer
 from isolation import start_call
 from polling import SETUP_TIMEOUT_S
-from proxies import start_http_proxy
+from proxies import is_submission, start_http_proxy
 from qledger import Cursor, Group, Hold, Leg, MemberSnapshot, OutcomeUnknown, Payment, Transfer, UnavailableError
 
 TIMEOUT_S = 1
 # Below the default timeout of one request, which must not be what ends a call.
 MAX_DURATION_S = 9
+OPERATOR_MARGIN_S = 20
 # A label of over 63 bytes fails in the resolver library, without a query.
 UNRESOLVABLE_URL = f"http://{'a' * 64}.invalid"
+FAULTS = ["silent", "slow header", "slow body", "malformed", "unresolvable"]
+GROUP_REFERENCE = uuid.UUID(int=1)
 MALFORMED_RESPONSES = [
     b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n-ffffffffffffffffff\r\n",
     b"HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\n{}",
@@ -43,6 +46,18 @@ def generate_response(fault, request_count, has_ended):
         yield b"" if fault == "silent" else b" "
 
 
+def write_input_files(cluster, sender, receipt):
+    read_only = start_http_proxy(cluster, lambda path, body, forward: None if is_submission(path, body) else forward(0))
+    stored_path = store_signed_transfer(cluster, "transfer --from=1 --to=2 --amount=5 --timeout=2", read_only)
+    stored_path.rename(cluster.directory / "transfer.json")
+    (cluster.directory / "legs.csv").write_text(f"from,to,amount\n{sender.id},2,5\n")
+    cluster.run_command(f"group prepare legs.csv --total=5 --reference={GROUP_REFERENCE} --output=group.json")
+    cluster.run_command(f"group sign group.json --legs=legs.csv --reference={GROUP_REFERENCE} --key", sender.key_path)
+    cluster.try_command(f"receipt {receipt.id.hex()} --output=receipt.json")
+    assert (cluster.directory / "receipt.json").exists()
+    cluster.run_command("membership propose stake 3 8 --output=change.json")
+
+
 @pytest.fixture(scope="module")
 def network():
     with Cluster() as cluster:
@@ -50,21 +65,63 @@ def network():
         cluster.record_change("membership propose member bank --account=10")
         sender = open_account(cluster)
         receipt = create_client(cluster).send_payment(sender.key, sender.create_payment(Hold(1, 5))).receipt
+        write_input_files(cluster, sender, receipt)
         yield cluster, sender, receipt
 
 
-@pytest.fixture(params=["silent", "slow header", "slow body", "malformed", "silent after the survey", "unresolvable"])
-def url(request, network):
-    has_ended, paths = threading.Event(), []
+def start_faulty_node(cluster, fault, has_ended):
+    paths = []
 
     def handle_request(path, body, forward):
         paths.append(path)
-        if request.param.endswith("survey") and path.startswith(("/v1/blocks/latest", "/v1/status")):
+        if fault.endswith("survey") and path.startswith(("/v1/blocks/latest", "/v1/status")):
             return forward(0)
-        return generate_response(request.param.removesuffix(" after the survey"), len(paths), has_ended)
+        return generate_response(fault.removesuffix(" after the survey"), len(paths), has_ended)
 
-    yield UNRESOLVABLE_URL if request.param == "unresolvable" else start_http_proxy(network[0], handle_request)
-    has_ended.set()
+    return UNRESOLVABLE_URL if fault == "unresolvable" else start_http_proxy(cluster, handle_request)
+
+
+@pytest.fixture
+def has_ended():
+    yield (event := threading.Event())
+    event.set()
+
+
+@pytest.fixture(params=[*FAULTS, "silent after the survey"])
+def url(request, network, has_ended):
+    return start_faulty_node(network[0], request.param, has_ended)
+
+
+def test_every_operator_command_ends_near_its_timeout(network, has_ended):
+    """Their timeouts are fixed, so all faults run at once."""
+    cluster, operator_key = network[0], f"--operator-key={network[0].get_operator_key_path(3)}"
+    timeouts_s = {
+        "status": 2,
+        "verify receipt.json": 10,
+        "audit nodes/0/data --to-height=2": 10,
+        "evidence list": 30,
+        "quorum analyze": 10,
+        "membership list": 30,
+        "membership propose stake 3 8 --output=other.json": 30,
+        f"membership approve change.json {operator_key}": 30,
+        f"membership rotate 3 --address=127.0.0.1:1 --output=other.json {operator_key}": 30,
+        "upgrade --output=other.json": 30,
+        f"swap --validators=3 --to=flat {operator_key}": 30,
+    }
+
+    def run_command(line, url):
+        start_time = time.monotonic()
+        result = finish_command(cluster.start_command(line, nodes=[url], machine=uuid.uuid4()))
+        return result.returncode, time.monotonic() - start_time, result.stderr
+
+    urls = {fault: start_faulty_node(cluster, fault, has_ended) for fault in FAULTS}
+    calls = {(line, fault): start_call(run_command, line, urls[fault]) for line in timeouts_s for fault in urls}
+    failures = []
+    for (line, fault), call in calls.items():
+        status, duration_s, message = call.result(SETUP_TIMEOUT_S)
+        if status != 1 or duration_s > timeouts_s[line] + OPERATOR_MARGIN_S:
+            failures.append((line, fault, status, duration_s, message))
+    assert not failures
 
 
 def test_every_command_ends_near_its_timeout(network, url):
@@ -83,6 +140,9 @@ def test_every_command_ends_near_its_timeout(network, url):
         f"hold void {reference} --from=1",
         f"group send {rows_name} --total=5 {order}",
         f"group prepare {rows_name} --total=5 --reference={reference} --output={reference}.json",
+        f"group sign group.json --legs=legs.csv --reference={GROUP_REFERENCE} --key={sender.key_path}",
+        "group submit group.json",
+        "transfer --resend=transfer.json",
         f"fund 2 --from=1 --amount=5 {order}",
         f"defund 2 --from=1 --amount=5 {order}",
         f"account open --from=1 --amount=5 --new-key={key} {order}",
