@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures_util::stream::FuturesOrdered;
-use futures_util::{TryFutureExt, TryStreamExt};
+use futures_util::{FutureExt, TryFutureExt, TryStreamExt};
 use parking_lot::Mutex;
 use qledger_schema::BlockView;
 use qledger_types::{CertifiedHeader, Height};
@@ -90,10 +90,43 @@ impl Client {
         node: &RawClient,
         certified: &CertifiedHeader,
     ) -> Result<VerifiedHeader, ClientError> {
-        let header = match self.verify_certificate(node, certified).await {
-            Err(error @ ClientError::InvalidResponse { .. }) => return Err(self.explain_rejection(node, error).await),
-            result => result?,
-        };
+        let header = self.verify_and_explain(node, certified).boxed().await?;
+        self.confirm_certified(node, header, certified).boxed().await
+    }
+
+    /// Verifies the block that a trusted header names, or its child. The trusted hash replaces the witnesses of K5. It
+    /// does not commit to the block's result, so a header that needs witnesses is not cached.
+    pub(crate) async fn verify_trusted(
+        &self,
+        node: &RawClient,
+        certified: &CertifiedHeader,
+    ) -> Result<(), ClientError> {
+        let header = self.verify_and_explain(node, certified).boxed().await?;
+        if self.state.chain.lock().get_first_trusted_height().saturating_sub(header.height) <= MAX_REQUIRED_LINK_LENGTH
+        {
+            self.confirm_certified(node, header, certified).boxed().await?;
+        }
+        Ok(())
+    }
+
+    async fn verify_and_explain(
+        &self,
+        node: &RawClient,
+        certified: &CertifiedHeader,
+    ) -> Result<VerifiedHeader, ClientError> {
+        match self.verify_certificate(node, certified).await {
+            Err(error @ ClientError::InvalidResponse { .. }) => Err(self.explain_rejection(node, error).await),
+            result => result,
+        }
+    }
+
+    /// Caches `header`, the result of verifying `certified`, with the further proof that retired keys need (K5).
+    async fn confirm_certified(
+        &self,
+        node: &RawClient,
+        header: VerifiedHeader,
+        certified: &CertifiedHeader,
+    ) -> Result<VerifiedHeader, ClientError> {
         let trusted_height = self.state.chain.lock().get_first_trusted_height();
         let is_cached = self.state.chain.lock().match_header(&certified.header).is_some();
         let distance = trusted_height.saturating_sub(header.height);
@@ -119,7 +152,7 @@ impl Client {
         chain.insert_certified(header, certified).map(|()| header).map_err(|error| self.reject_proof(node, error))
     }
 
-    fn reject_proof(&self, node: &RawClient, error: ProofError) -> ClientError {
+    pub(crate) fn reject_proof(&self, node: &RawClient, error: ProofError) -> ClientError {
         self.state.convert_error(error, |error| node.reject_response(error))
     }
 

@@ -35,7 +35,10 @@ impl Client {
     ) -> Result<(StatementPage, Vec<Receipt>), ClientError> {
         let page_deadline = Instant::now() + self.get_step_timeout() / 2;
         let AccountView { height, entry_count, .. } = self.get_account(id).await?;
-        let attempt = |node: RawClient| async move {
+        let (first_index, min_height) = (self.node_set.select_page_node(), self.get_verified_height());
+        let expected_count = entry_count.saturating_sub(after_entry).min(limit as u64) as usize;
+        let attempt = |index| async move {
+            let (node, start) = (self.node_set.get_node(index).with_min_height(min_height), Instant::now());
             let mut entries = node.with_min_height(height).get_statement(id, after_entry, limit).await?.entries;
             entries.truncate(limit);
             entries.retain(|entry| entry.height <= height);
@@ -51,10 +54,15 @@ impl Client {
                 }
             }
             entries.truncate((last_entry - after_entry) as usize);
+            self.node_set.record_page(index, entries.len(), entries.len() < expected_count, start.elapsed());
+            if index != first_index {
+                self.node_set.record_page(first_index, 0, true, start.elapsed());
+            }
             let next_after_entry = (last_entry < entry_count).then_some(last_entry);
             Ok((StatementPage { account: id, height, entry_count, entries, next_after_entry }, receipts))
         };
-        self.run_call(RequestKind::Download, attempt).await
+        let page = self.node_set.run_hedged_from(first_index, RequestKind::Download, attempt).await?;
+        self.state.save_head().await.map(|()| page)
     }
 
     /// Proves that `entries`, which share one height, follow `last_entry`. Returns their receipts.

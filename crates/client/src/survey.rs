@@ -10,7 +10,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::failover::Fanout;
 use crate::headers::fetch_certified;
-use crate::{Client, ClientError, ClientOptions, RawClient, RequestKind};
+use crate::{Client, ClientError, ClientOptions, ProofError, RawClient, RequestKind};
 
 /// Bounds how long one node can hide a membership change or a conflict from a long-running client.
 const SURVEY_INTERVAL: Duration = Duration::from_secs(10);
@@ -211,10 +211,19 @@ impl Client {
                 result => result?,
             };
             check_hash(&node, certified.header.compute_hash())?;
-            self.verify_certified(&node, &certified).await?;
+            let is_retired = trusted.height < self.state.chain.lock().get_first_trusted_height();
+            if is_retired && self.state.has_trusted_header(trusted) {
+                return Ok(());
+            }
+            self.verify_trusted(&node, &certified).await?;
             // The hash of an epoch's last block commits neither to its voters nor to its result. Its child does.
             if self.state.chain.lock().list_epoch_ends().any(|(height, _)| height == trusted.height) {
-                self.fetch_header(&node, trusted.height + 1).await?;
+                let child = fetch_certified(&node, trusted.height + 1).await?;
+                self.verify_trusted(&node, &child).await?;
+                let parent = (child.header.parent_hash, child.header.parent_result);
+                if parent != (trusted.block_hash, certified.certificate.value.result) {
+                    return Err(self.reject_proof(&node, ProofError::from_conflict(&certified, &child)));
+                }
             }
             self.state.save_trusted_header(trusted)
         };

@@ -1,12 +1,14 @@
 """Verified accounts and their gap-free statements."""
 
+import math
+import time
 from collections.abc import Iterator
 from dataclasses import dataclass, replace
-from functools import partial
 
 from .arguments import check_integer
 from .errors import ApiError, TransportError, VerificationError
 from .hedging import DOWNLOAD
+from .nodes import STALL_TIMEOUT_S
 from .reader import AccountAbsence, Reader
 from .records import Account, Receipt, StatementEntry
 from .schema import StatementPage
@@ -48,10 +50,31 @@ class AccountReader:
         page_size = STATEMENT_PAGE_SIZE
         while after_entry < account.entry_count:
             limit = min(page_size, account.entry_count - after_entry)
-            entries = self.session.run_call(DOWNLOAD, partial(self.fetch_entries, account, after_entry, limit))
+            entries = self._read_page(account, after_entry, limit)
             yield from entries
             after_entry += len(entries)
             page_size = min(2 * len(entries), STATEMENT_PAGE_SIZE)
+
+    def _read_page(self, account: Account, after_entry: int, limit: int) -> list[StatementEntry]:
+        nodes = self.session.nodes
+        first_url = nodes.select_page_url()
+
+        def fetch_page(node: Node) -> tuple[str, float, list[StatementEntry]]:
+            start_time = time.monotonic()
+            entries = self.fetch_entries(account, after_entry, limit, node)
+            duration_s, block_count = time.monotonic() - start_time, len({entry.receipt.height for entry in entries})
+            is_short = len(entries) < limit and block_count < MAX_STATEMENT_PAGE_BLOCKS
+            return (
+                node.url,
+                len(entries) / duration_s if is_short or duration_s > STALL_TIMEOUT_S else math.inf,
+                entries,
+            )
+
+        url, rate, entries = self.session.run_call(DOWNLOAD, fetch_page, first_url=first_url)
+        nodes.health[url].timing.record_page_rate(rate)
+        if first_url and url != first_url:
+            nodes.health[first_url].timing.record_page_rate(0)
+        return entries
 
     def fetch_entries(self, account: Account, after_entry: int, limit: int, node: Node) -> list[StatementEntry]:
         query = {"after_entry": after_entry, "limit": limit, "min_height": account.height}

@@ -55,11 +55,29 @@ class HeaderReader:
     def verify_header(self, node: Node, certified: CertifiedHeader) -> VerifiedHeader:
         if header := self.chain.insert_matching(certified):
             return header
+        self._verify_and_explain(node, certified)
+        return self._confirm_certified(node, certified)
+
+    def verify_trusted(self, node: Node, certified: CertifiedHeader) -> None:
+        """Verify the block that a trusted header names, or its child. The trusted hash replaces the witnesses of K5.
+
+        It does not commit to the block's result, so a header that needs witnesses is not cached.
+        """
+        if self.chain.insert_matching(certified):
+            return
+        self._verify_and_explain(node, certified)
+        if self.chain.get_first_trusted_height() - certified.header.height <= MAX_REQUIRED_LINK_LENGTH:
+            self._confirm_certified(node, certified)
+
+    def _verify_and_explain(self, node: Node, certified: CertifiedHeader) -> None:
         try:
             self._verify_certificate(node, certified)
         except VerificationError:
             self._explain_rejection(node)
             raise
+
+    def _confirm_certified(self, node: Node, certified: CertifiedHeader) -> VerifiedHeader:
+        """Cache a verified header, with the further proof that retired keys need (K5)."""
         height, trusted_height = certified.header.height, self.chain.get_first_trusted_height()
         if trusted_height - height > MAX_REQUIRED_LINK_LENGTH:
             if (count := self._count_witnesses(certified)) >= min(WITNESS_COUNT, len(self.nodes.urls)):

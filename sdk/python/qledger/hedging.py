@@ -72,9 +72,15 @@ class Call(Generic[T]):
     """Runs `attempt` at `fanout` nodes at once, each in its own thread."""
 
     def __init__(
-        self, nodes: NodeSet, kind: RequestKind, fanout: int, timeout_s: float, attempt: Callable[[Node], T]
+        self,
+        nodes: NodeSet,
+        kind: RequestKind,
+        fanout: int,
+        timeout_s: float,
+        attempt: Callable[[Node], T],
+        first_url: str | None = None,
     ) -> None:
-        self._nodes, self._kind, self._attempt = nodes, kind, attempt
+        self._nodes, self._kind, self._attempt, self._first_url = nodes, kind, attempt, first_url
         self._deadline = compute_step_deadline(timeout_s)
         # From then on a download is hedged at any rate, because a faulty node can send useless bytes.
         self._max_download_time = (time.monotonic() + self._deadline) / 2
@@ -154,7 +160,7 @@ class Call(Generic[T]):
 
     def _select_node(self) -> str | None:
         """Prefer the best-ranked node that was not asked, then the earliest retry."""
-        url = self._nodes.select_url(self._untried_urls)
+        url = self._first_url if self._first_url in self._untried_urls else self._nodes.select_url(self._untried_urls)
         if self._answers:
             return url if url and self._nodes.is_available(url) else None
         return url or min(self._retry_times, key=self._retry_times.__getitem__, default=None)

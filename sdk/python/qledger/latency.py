@@ -14,6 +14,8 @@ ROUND_TRIP_RISE_DIVISOR = 256
 SLOW_PROBE_MARGIN_S = 0.1
 SLOW_PROBE_PENALTY_S = 1.0
 MIN_BYPASS_PENALTY_S, MAX_BYPASS_PENALTY_S = 2.0, 60.0
+# After this time, a node that sent a short or slow page is asked for a page again.
+PAGE_RATE_DURATION_S = 10.0
 
 
 class LatencyEstimator:
@@ -47,6 +49,15 @@ class NodeTiming:
     slow_probe_until: float = -math.inf
     bypass_until: float = -math.inf
     bypass_penalty_s: float = 0.0
+    # The expiry and the entries per second of its latest page. The rate is infinite unless that was short or slow.
+    page_rate: tuple[float, float] = (-math.inf, math.inf)
+
+    def get_page_rate(self) -> float:
+        expiry, rate = self.page_rate
+        return rate if time.monotonic() < expiry else math.inf
+
+    def record_page_rate(self, rate: float) -> None:
+        self.page_rate = time.monotonic() + PAGE_RATE_DURATION_S, rate
 
     def is_slow(self) -> bool:
         return not max(self.slow_probe_until, self.bypass_until) <= time.monotonic() < self.probe_overdue_time

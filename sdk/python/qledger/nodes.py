@@ -137,6 +137,14 @@ class NodeSet:
         best_rank, shortest_s = min(ranks.values(), default=(Rank.HEALTHY, 0.0))
         return next((url for url in urls if ranks[url] <= (best_rank, shortest_s + ROUND_TRIP_MARGIN_S)), None)
 
+    def select_page_url(self) -> str | None:
+        """Return the healthy node for the next page of a statement, by the rates of their latest pages (K29)."""
+        rates = {
+            url: self.health[url].timing.get_page_rate() for url in self.urls if self.get_rank(url) == Rank.HEALTHY
+        }
+        highest = max(rates.values(), default=0.0)
+        return self.select_url([url for url, rate in rates.items() if rate == highest])
+
     def is_available(self, url: str) -> bool:
         return self.health[url].unavailable_until <= time.time()
 

@@ -10,9 +10,10 @@ from dataclasses import replace
 from functools import partial
 from typing import TypeVar
 
+from .chain import VerifiedHeader
 from .coalescing import Scheduler
 from .deadlines import CALL_DEADLINE, compute_step_deadline, run_with_deadline
-from .errors import ApiError, UnavailableError, WrongChainError
+from .errors import ApiError, ConflictError, UnavailableError, WrongChainError
 from .headers import HeaderReader, fetch_certified
 from .hedging import MAX_FANOUT, READ, Call, RequestKind, require_recoverable
 from .nodes import STALL_TIMEOUT_S
@@ -57,10 +58,12 @@ class Session:
         max_timeout_s: float = math.inf,
         *,
         is_local: bool = False,
+        first_url: str | None = None,
     ) -> T:
         """Return the first verified answer, once the header that proves it is durable."""
         deadline = self._start_call(is_local=is_local)
-        (answer,) = run_with_deadline(deadline, self._collect_answers, kind, 1, attempt, max_timeout_s).values()
+        answers = run_with_deadline(deadline, self._collect_answers, kind, 1, attempt, max_timeout_s, first_url)
+        (answer,) = answers.values()
         self.state.save_head()
         return answer
 
@@ -84,16 +87,21 @@ class Session:
         return deadline
 
     def _collect_answers(
-        self, kind: RequestKind, fanout: int, attempt: Callable[[Node], T], max_timeout_s: float = math.inf
+        self,
+        kind: RequestKind,
+        fanout: int,
+        attempt: Callable[[Node], T],
+        max_timeout_s: float = math.inf,
+        first_url: str | None = None,
     ) -> dict[str, T]:
-        min_height = self.get_verified_height()
+        min_height, timeout_s = self.get_verified_height(), min(self.timeout_s, max_timeout_s)
 
         def run_attempt(node: Node) -> T:
             with self.state.guard_conflicts():
                 return attempt(node.replace_min_height(min_height))
 
         try:
-            return Call(self.nodes, kind, fanout, min(self.timeout_s, max_timeout_s), run_attempt).collect_answers()
+            return Call(self.nodes, kind, fanout, timeout_s, run_attempt, first_url).collect_answers()
         except ApiError as error:
             # Only a proved absence may have this code.
             if error.code == "not_found":
@@ -174,12 +182,16 @@ class Session:
                 raise ApiError(error.http_status, error.code, message) from error
             if (actual := certified.header.compute_hash() if certified else self.chain.chain_id) != block_hash:
                 raise WrongChainError(f"{node.url} has block {height}:{actual.hex()}, expected {block_hash.hex()}")
-            if certified:
-                self.headers.verify_header(node, certified)
-                # The hash of an epoch's last block commits neither to its voters nor to its result. Its child does.
-                if self.chain.is_epoch_end(certified.header):
-                    self.headers.fetch_header(node, height + 1)
-                self.state.save_trusted_header(height, block_hash)
+            is_retired = height < self.chain.get_first_trusted_height()
+            if not certified or (is_retired and self.state.has_trusted_header(height, block_hash)):
+                return
+            self.headers.verify_trusted(node, certified)
+            # The hash of an epoch's last block commits neither to its voters nor to its result. Its child does.
+            if self.chain.is_epoch_end(certified.header):
+                self.headers.verify_trusted(node, child := fetch_certified(node, height + 1))
+                if VerifiedHeader.from_certified(child).parent_value != VerifiedHeader.from_certified(certified).value:
+                    raise ConflictError(certified, child)
+            self.state.save_trusted_header(height, block_hash)
 
         self._collect_answers(READ, 1, fetch_block, deadline - time.monotonic())
         self.chain.committed_height = max(self.chain.committed_height, height)

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use qledger_client::TransactionOutcome;
+use qledger_client::{Client, ClientOptions, StateLocation, TransactionOutcome};
 use qledger_types::testing::{derive_operator_key, derive_rotated_key};
-use qledger_types::{Operation, Rotation, Signable};
+use qledger_types::{Genesis, Operation, Rotation, Signable, TrustedHeader};
 use tempfile::TempDir;
 
 use crate::client::SHORT_TIMEOUT;
@@ -91,5 +91,31 @@ async fn bug_517_new_headers_do_not_evict_the_hash_chain() {
     tokio::select! {
         header = client.get_header(1) => assert_eq!(header.unwrap().height, 1),
         () = read_later_headers => unreachable!(),
+    }
+}
+
+#[tokio::test]
+async fn test_bug_904_trusted_header_of_replaced_keys_needs_one_node() {
+    // Block 1 ends an epoch, so its child is verified too, and a later header already needs the transitions.
+    let node = TestNode::new();
+    let rotation = Rotation { validator: 3, sequence: 1, key: node.genesis.validators[3].key, address: "a:1".into() };
+    let rotation = Operation::Rotation(rotation.sign(&node.chain_id, &derive_operator_key(3)));
+    node.finalize_block(&[], vec![rotation]).await;
+    node.finalize_empty_blocks(2060).await;
+    let rotation =
+        Rotation { validator: 0, sequence: 1, key: derive_rotated_key(0).get_public_key(), address: "b:1".into() };
+    node.finalize_block(&[], vec![Operation::Rotation(rotation.sign(&node.chain_id, &derive_operator_key(0)))]).await;
+    node.finalize_empty_blocks(2).await;
+    let (api, failing) = (node.serve_api().await, serve_router(axum::Router::new()).await);
+    let urls = [&api, &failing].map(|api| api.get_url().to_owned());
+    for height in [1, 3] {
+        let (block_hash, directory) = (api.get_block(height).await.unwrap().hash, TempDir::new().unwrap());
+        // The second client has the record of the first.
+        for _ in 0..2 {
+            let (trusted_header, state) =
+                (Some(TrustedHeader { height, block_hash }), StateLocation::Directory(directory.path().into()));
+            let options = ClientOptions { trusted_header, state, ..Default::default() };
+            Client::new(Genesis::clone(&node.genesis), &urls, options).unwrap().get_account(1).await.unwrap();
+        }
     }
 }

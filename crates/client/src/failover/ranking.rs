@@ -1,5 +1,6 @@
 //! Orders the nodes by their health and their measured round trip (K8, K9).
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tokio::time::Instant;
@@ -17,6 +18,8 @@ const MIN_BYPASS_PENALTY: Duration = Duration::from_secs(2);
 const MAX_BYPASS_PENALTY: Duration = Duration::from_secs(60);
 /// The most copies of one request that are sent before its hedge delay, because its node is slow.
 const MAX_EARLY_HEDGES: u32 = 2;
+/// After this time, a node that sent a short or slow page is asked for a page again.
+const PAGE_RATE_DURATION: Duration = Duration::from_secs(10);
 
 /// In order of preference.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -36,6 +39,8 @@ pub(super) struct NodeTiming {
     /// The end and the duration of the latest penalty for a bypassed request.
     bypass_penalty: Option<(Instant, Duration)>,
     pub halted_until: Option<Instant>,
+    /// The expiry and the entries per second of its latest page, if that was short or slow.
+    page_rate: Option<(Instant, f64)>,
 }
 
 impl NodeTiming {
@@ -78,6 +83,26 @@ impl NodeSet {
         let shortest = ranks.iter().filter_map(|(_, round_trip, _)| *round_trip).min().unwrap_or_default();
         let nearest = ranks.iter().find(|(_, trip, _)| trip.is_some_and(|trip| trip <= shortest + ROUND_TRIP_MARGIN));
         nearest.or(ranks.first()).map(|(.., index)| *index)
+    }
+
+    /// The node for the next page of a statement. A page's duration depends on its size, so the rates decide (K29).
+    pub(crate) fn select_page_node(&self) -> usize {
+        let get_rate = |index: usize| {
+            let rate = self.nodes[index].timing.lock().page_rate.filter(|(expiry, _)| Instant::now() < *expiry);
+            (index, rate.map_or(f64::INFINITY, |(_, rate)| rate))
+        };
+        let indexes = self.list_indexes(self.preferred_index.load(Ordering::Relaxed));
+        let rates =
+            Vec::from_iter(indexes.filter(|index| self.get_health(*index) == NodeHealth::Healthy).map(get_rate));
+        let highest = rates.iter().map(|(_, rate)| *rate).fold(0.0, f64::max);
+        self.select_node(rates.iter().filter(|(_, rate)| *rate >= highest).map(|(index, _)| *index))
+            .unwrap_or_else(|| self.preferred_index.load(Ordering::Relaxed) % self.count_nodes())
+    }
+
+    pub(crate) fn record_page(&self, index: usize, entry_count: usize, is_short: bool, duration: Duration) {
+        let rate = entry_count as f64 / duration.as_secs_f64().max(f64::EPSILON);
+        self.nodes[index].timing.lock().page_rate =
+            (is_short || duration > self.options.stall_timeout).then(|| (Instant::now() + PAGE_RATE_DURATION, rate));
     }
 
     /// Records that another node answered a request that node `index` got first. The penalty doubles if that recurs
