@@ -1,4 +1,4 @@
-"""Every command that asks a node, and every SDK call, ends near its timeout, with a documented outcome, whatever its only node does.
+"""Every command and SDK call that asks a node ends near its timeout, with a documented outcome, whatever the node does.
 
 crates/api/tests/api/client_timeouts.rs covers the Rust library, and the test of bug 520 a name server that is silent.
 """
