@@ -6,16 +6,23 @@ A model tester found it on 04284e4. A validator lost its disk, rejoined with a p
 
 **Fix.** The validator signs a timeout in its own turns at that height (C20). Never proposing was rejected: when all validators have rejoined, as in a new network with an absent validator, nobody would. So it proposes after a whole rotation in which no block had a supermajority's prevotes.
 
-It also announces the permit, and honest nodes then drop its double votes of those heights. Double proposals remain evidence (P5). The permit is in no block, so a Byzantine proposer that holds both votes can still record them.
+It also stores and announces the permit, and honest nodes then drop its double votes of those heights. Double proposals remain evidence (P5).
 
-**Open.** Both remaining cases were examined again, by argument.
+From rule version 3 on, every node that holds the permit proposes it, and a block records double votes only 64 heights after theirs. A recorded permit excuses them for good.
+The permit's receivers are a supermajority, so correct ones hold over a third of the stake. The excuse covers three heights: a permit can be used at the height after its own, and the key may have signed the next.
+It is part of `Progress`, which clients and executors do not read, and starts no epoch. So an operator cannot add epochs with permits.
 
-| Option | Why it was not taken |
+| Option, by argument | Why it was not taken |
 |---|---|
-| Voters refuse a block with excused votes | A Byzantine operator gives its evidence to the proposers and its permit to the others. It can then fail every round, with a new permit each time |
-| Record the permit on chain | The Byzantine proposer can come first. Evidence would also have to wait until an honest proposer has had a turn. That should work, and needs a new consensus version |
+| Voters refuse a block with excused votes | A Byzantine operator gives its evidence to the proposers and its permit to the others. It can then fail every round, with a new permit each time. Nodes would also have to store all permits for ever |
+| A permit raises `pardoned_height` | An operator could pardon its own double proposals |
+| Only double votes of early rounds count, and a rejoined validator skips those | Double votes of later rounds would no longer be evidence against anyone |
+| Mark the votes that follow a rejoin | It changes the certificates that every client verifies |
 | Never propose at that height | The chain halts for good if every connected validator has rejoined. Any round may have been signed, and only a lost record could say which |
 
-**Test.** `test_bug_416_*` in `crates/replica/tests/protocol/operator_commands.rs` and `testing/regressions`. An expected panic there shows the open case of the votes. The original case failed again with the programs of 04284e4.
+**Open.** The last option's case: a validator that must propose can sign a second proposal. Consensus version 2 and rule version 2 are released, so their blocks can still record the votes.
 
-**Cost.** If all validators rejoin with a permit, the first block takes one more round per validator. The mesh has a new message, with which a Byzantine operator can also keep its double votes off the chain.
+**Test.** `test_bug_416_*` in `crates/registry/tests/rules.rs`, `crates/replica/tests/protocol/operator_commands.rs` and `testing/regressions`. The original case failed again with the programs of 04284e4.
+
+**Cost.** If all validators rejoin with a permit, the first block takes one more round per validator. A double voter is jailed 64 blocks later.
+A Byzantine operator can keep its double votes off the chain with a permit. Not timed.

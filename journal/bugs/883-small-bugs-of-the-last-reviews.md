@@ -14,8 +14,9 @@ Model testers and reviewers found them, on 04284e4 and in the fixes since.
 | The part of a URL's password before a comma was printed | The list was split first, and that part has no `@` | Every part is checked before an error can quote one |
 | No alert for lost blocks or a slow uploader | No rule | `QledgerBlocksMissing` and `QledgerArchiveLagging`. A test for `qledger_missing_blocks > 0` was rejected, because it always holds at a joiner that keeps no whole history |
 | `bench` excused a false `insufficient_funds` after a failed group (bug 711) | It added the failed legs to any next receipt | It adds them only to a leg of the same block |
+| A pardon of double votes kept an earlier double proposal off the chain (P5) | Both kinds shared `pardoned_height` | From rule version 3 on, it moves only if a double proposal is recorded. A second offence of a recorded kind stays unrecorded: its proposer is already caught, evidence is not limited to scheduled slots, and so one key could start an epoch in every block |
 
-**Tests.** `testing/regressions/test_bug_883_*.py`, `deploy/alerts-test.yml`, and `test_bug_711_*` in `crates/load/src/bench/balances.rs`.
+**Tests.** `testing/regressions/test_bug_883_*.py`, `crates/registry/tests/rules.rs`, `deploy/alerts-test.yml`, and `test_bug_711_*` in `crates/load/src/bench/balances.rs`.
 
 **Cost.** None expected, and none measured.
 
@@ -80,7 +81,6 @@ These have no expected-failure test. "Run" means that a tester saw it, often onc
 
 | Nodes | Evidence |
 |---|---|
-| A jailed validator's second offence of one kind is never recorded, nor one at or below a pardon. That falls short of P5 | Read |
 | `account_openings_per_hour` gives each node's burst to simultaneous openings. An exact limit needs a consensus rule | Read |
 
 | Clients | Evidence |

@@ -7,6 +7,7 @@ use qledger_types::{
     PROTOCOL_VERSION, Penalty, Progress, Registry, Round, SignatureVerifier, ValidatorId, encode,
 };
 
+use crate::excuses::update_excuses;
 use crate::schedule::update_penalties;
 use crate::{OperationError, apply_operation};
 
@@ -63,11 +64,13 @@ pub fn build_header(
     }
 
     let mut membership = Arc::clone(&registry.membership);
+    let mut excused_heights = registry.progress.excused_heights.clone();
     if !body.operations.is_empty() {
         let next = Arc::make_mut(&mut membership);
-        next.epoch = next.epoch.saturating_add(1);
+        next.epoch = next.epoch.saturating_add(body.changes_membership().into());
         for (index, operation) in body.operations.iter().enumerate() {
-            apply_operation(next, verifier, height, operation)
+            update_excuses(&mut excused_heights, next, height, operation)
+                .and_then(|()| apply_operation(next, verifier, height, operation))
                 .map_err(|error| BlockError::Operation { index, error })?;
         }
     }
@@ -80,7 +83,7 @@ pub fn build_header(
     // After an upgrade the pool starts empty, because the earlier blocks may have filled the windows.
     let burst_usage =
         registry.compute_burst_usage(body.transaction_count).or(has_upgrade.then(|| membership.get_burst_capacity()));
-    let progress = Progress { lane_tips, penalties, burst_usage };
+    let progress = Progress { lane_tips, penalties, burst_usage, excused_heights };
 
     let header = Header {
         version: PROTOCOL_VERSION,

@@ -5,6 +5,7 @@
 
 mod admission;
 mod block;
+mod excuses;
 mod keys;
 mod membership;
 mod operation;
@@ -16,6 +17,7 @@ pub use admission::{
     is_finality_paused_by_rotation,
 };
 pub use block::*;
+pub use excuses::{DOUBLE_VOTE_DELAY_HEIGHTS, is_delayed, is_excused};
 pub use keys::{check_entry_keys, check_operation_keys};
 pub use membership::*;
 pub use operation::*;

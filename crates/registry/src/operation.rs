@@ -6,6 +6,7 @@ use qledger_types::{
     SignatureVerifier, Signed, Validator, ValidatorId, encode,
 };
 
+use crate::excuses::{has_excuses, verify_rejoin};
 use crate::rules::{get_rules_mut, set_member, set_rules};
 use crate::{MembershipError, check_membership};
 
@@ -40,6 +41,10 @@ pub enum OperationError {
     StaleEvidence(ValidatorId),
     #[error("evidence for height {evidence_height} cannot be recorded at height {height}")]
     EarlyEvidence { evidence_height: Height, height: Height },
+    #[error("a rejoin of height {rejoin_height} cannot be recorded at height {height}, or precedes rule version 3")]
+    EarlyRejoin { rejoin_height: Height, height: Height },
+    #[error("the rejoin of validator {0} is not signed by its operator key")]
+    RejoinSignature(ValidatorId),
     #[error("sequence is {actual}, expected {expected}")]
     Sequence { actual: u64, expected: u64 },
     #[error("sequence is {actual}, expected at most {limit} at height {height}")]
@@ -128,6 +133,7 @@ pub fn apply_operation(
             *membership = build_rotated(membership, verifier, height, rotation, Some(key_signature))?;
         }
         Operation::Change(approved) => *membership = build_changed(membership, verifier, height, approved)?,
+        Operation::Rejoin(rejoin) => verify_rejoin(membership, verifier, height, rejoin)?,
     }
     Ok(())
 }
@@ -260,8 +266,11 @@ pub fn preview_change(
         ChangeAction::SetStake { validator, stake } => get_active_mut(&mut next, *validator)?.entry.stake = *stake,
         ChangeAction::Unjail(id) => {
             let validator = get_active_mut(&mut next, *id)?;
+            // P5: a pardon of double votes must not keep an earlier double proposal off the chain.
+            if validator.has_double_proposal || !has_excuses(membership) {
+                validator.pardoned_height = height;
+            }
             (validator.has_double_proposal, validator.has_double_vote) = (false, false);
-            validator.pardoned_height = height;
         }
         ChangeAction::SetParameters(parameters) => next.parameters = *parameters,
         ChangeAction::AddImplementation(name) => next.implementations.push(name.clone()),

@@ -228,3 +228,64 @@ fn penalty_outlasts_several_turns_and_moves_no_other_turn() {
         assert_eq!(*old != new, *old == before[0]);
     }
 }
+
+fn build_double_vote(chain: &Chain, height: Height) -> Operation {
+    let [first, second] = [Choice::Nil, Choice::Failed(Hash::ZERO)].map(|choice| {
+        let (phase, attested) = (Phase::Prevote, ImplementationSet::default());
+        let vote = Vote { height, round: 0, phase, choice, validator: 1, attested, declaration: None };
+        Box::new(vote.sign(&chain.id, &derive_validator_key(1)))
+    });
+    Operation::Evidence(Evidence::DoubleVote { first, second })
+}
+
+fn build_rejoin(chain: &Chain, height: Height, operator: ValidatorId) -> Operation {
+    Operation::Rejoin(Rejoin { validator: 1, height }.sign(&chain.id, &derive_operator_key(operator)))
+}
+
+#[test]
+fn test_bug_416_recorded_rejoin_excuses_its_double_votes_before_a_block_can_record_them() {
+    let mut chain = build_chain(&DEFAULT_STAKES, GENESIS_VERSION);
+    chain.tip.height = DOUBLE_VOTE_DELAY_HEIGHTS - 1;
+    let expected = OperationError::EarlyEvidence { evidence_height: 1, height: DOUBLE_VOTE_DELAY_HEIGHTS };
+    assert_eq!(chain.record_operation(build_double_vote(&chain, 1)), Err(expected));
+    chain.record_operation(build_rejoin(&chain, 1, 1)).unwrap();
+    let registry = &chain.tip.registry;
+    assert_eq!(registry.membership.epoch, 0);
+    assert_eq!(borsh::from_slice::<Registry>(&encode(registry)).unwrap(), *registry);
+
+    chain.tip.height = 1000;
+    for height in 1..=3 {
+        assert_eq!(chain.record_operation(build_double_vote(&chain, height)), Err(OperationError::StaleEvidence(1)));
+    }
+    assert_eq!(chain.record_operation(build_double_vote(&chain, 4)), Ok(()));
+    assert_eq!(chain.record_operation(chain.build_evidence(1, [1, 2])), Ok(()));
+}
+
+#[test]
+fn rejoin_needs_rule_version_3_its_operator_and_a_reached_height() {
+    let mut chain = build_chain(&DEFAULT_STAKES, GENESIS_VERSION);
+    assert_eq!(chain.record_operation(build_rejoin(&chain, 1, 2)), Err(OperationError::RejoinSignature(1)));
+    let expected = OperationError::EarlyRejoin { rejoin_height: 2, height: 1 };
+    assert_eq!(chain.record_operation(build_rejoin(&chain, 2, 1)), Err(expected));
+
+    Arc::make_mut(&mut chain.tip.registry.membership).rules.as_mut().unwrap().version = 2;
+    assert!(matches!(chain.record_operation(build_rejoin(&chain, 1, 1)), Err(OperationError::EarlyRejoin { .. })));
+    assert_eq!(chain.record_operation(build_double_vote(&chain, 1)), Ok(()));
+    chain.record_change(ChangeAction::Unjail(1));
+    assert_eq!(chain.tip.registry.membership.validators[1].pardoned_height, 2);
+    assert!(chain.tip.registry.progress.excused_heights.is_empty());
+}
+
+#[test]
+fn test_bug_883_pardon_of_double_votes_leaves_an_earlier_double_proposal_recordable() {
+    let mut chain = build_chain(&DEFAULT_STAKES, GENESIS_VERSION);
+    chain.tip.height = DOUBLE_VOTE_DELAY_HEIGHTS;
+    for evidence in [build_double_vote(&chain, 1), chain.build_evidence(1, [1, 2])] {
+        assert_eq!(chain.record_operation(evidence.clone()), Ok(()));
+        let pardon = chain.approve_change(ChangeAction::Unjail(1), &[0, 1]);
+        let expected = BlockError::Operation { index: 1, error: OperationError::StaleEvidence(1) };
+        assert_eq!(chain.append_block(0, vec![pardon.clone(), evidence.clone()]), Err(expected));
+        chain.record_operation(pardon).unwrap();
+        assert_eq!(chain.record_operation(evidence), Err(OperationError::StaleEvidence(1)));
+    }
+}

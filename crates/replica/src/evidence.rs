@@ -5,7 +5,7 @@ mod rejoins;
 
 use std::collections::BTreeMap;
 
-use qledger_registry::{MAX_OPERATION_BYTES, apply_operation};
+use qledger_registry::{MAX_OPERATION_BYTES, apply_operation, is_delayed, is_excused};
 use qledger_types::{
     Declaration, Evidence, Height, MAX_BLOCK_OPERATIONS, Membership, Message, Operation, Rejoin, Signed, ValidatorId,
     encode,
@@ -32,6 +32,8 @@ enum OperationKey {
     Change(u64),
     Declaration(ValidatorId),
     Rotation(ValidatorId),
+    /// Only for the lookup: permits are in `rejoins`.
+    Rejoin(ValidatorId),
 }
 
 impl OperationKey {
@@ -48,6 +50,7 @@ impl OperationKey {
             Operation::Rotation(rotation) | Operation::ProvedRotation { rotation, .. } => {
                 Self::Rotation(rotation.validator)
             }
+            Operation::Rejoin(rejoin) => Self::Rejoin(rejoin.validator),
             Operation::Change(approved) => {
                 let is_same = |other: &_| matches!(other, Operation::Change(other) if other.change == approved.change);
                 match (pending.iter().find(|(_, other)| is_same(other)), pending.keys().rfind(|key| key.is_change())) {
@@ -72,6 +75,15 @@ fn get_evidence_height(operation: &Operation) -> Option<Height> {
     Some(evidence.get_slot().0)
 }
 
+fn is_excused_on_chain(context: &Context, operation: &Operation) -> bool {
+    is_excused(&context.tip.registry.progress.excused_heights, operation)
+}
+
+/// Whether the current height may record `operation`, if it is valid.
+fn is_due(context: &Context, operation: &Operation) -> bool {
+    !is_delayed(context.get_membership(), context.get_height(), operation)
+}
+
 pub(crate) struct EvidencePool {
     operations: BTreeMap<OperationKey, Operation>,
     /// Stored rotations and changes that are invalid at the tip. They may depend on a block that a power loss dropped.
@@ -89,13 +101,21 @@ impl EvidencePool {
         let (deferred, stored): (_, Vec<_>) = stored.into_iter().partition(|operation| {
             matches!(operation, Operation::Rotation(_) | Operation::ProvedRotation { .. } | Operation::Change(_))
         });
-        let mut operations = BTreeMap::new();
-        stored.into_iter().for_each(|operation| insert_operation(&mut operations, operation));
+        let (mut operations, mut rejoins) = (BTreeMap::new(), BTreeMap::new());
+        for operation in stored {
+            match operation {
+                // It is from an abandoned branch, and would displace the next permit.
+                Operation::Rejoin(rejoin)
+                    if rejoin.height > context.get_height().saturating_add(MAX_UNSYNCED_BLOCKS) => {}
+                Operation::Rejoin(rejoin) => _ = rejoins.insert(rejoin.validator, rejoin),
+                operation => insert_operation(&mut operations, operation),
+            }
+        }
         Self {
             operations,
             deferred,
             pending_load_count: 0,
-            rejoins: BTreeMap::new(),
+            rejoins,
             proposal_history: ProposalHistory::default(),
             first_height: context.get_height(),
         }
@@ -106,10 +126,22 @@ impl EvidencePool {
         self.operations.values().filter(|operation| !matches!(operation, Operation::Declaration(_)))
     }
 
+    /// The gossiped operations that no longer wait for their delay.
+    pub fn list_due(&self, context: &Context) -> impl Iterator<Item = &Operation> {
+        self.list_gossiped().filter(|operation| is_due(context, operation))
+    }
+
     /// Whether [`Self::prune_operations`] has work at `height` although the membership is unchanged.
     pub fn needs_recheck(&self, height: Height) -> bool {
         !self.deferred.is_empty()
             || self.operations.values().any(|operation| get_evidence_height(operation) == Some(height))
+    }
+
+    /// A recorded `rejoin` changes no membership, so [`Self::prune_operations`] does not follow it.
+    pub fn drop_excused_votes(&mut self, context: &Context, outbox: &mut Outbox) {
+        if self.operations.extract_if(.., |_, operation| is_excused_on_chain(context, operation)).count() > 0 {
+            self.store_operations(context, outbox);
+        }
     }
 
     pub fn get_declaration(&self, validator: ValidatorId) -> Option<&Operation> {
@@ -123,10 +155,13 @@ impl EvidencePool {
         })
     }
 
-    /// Checks that a block at the current height could record `operation`.
+    /// Checks that a block at the current height could record `operation`, apart from the delay of double votes.
     pub fn check_operation(&self, context: &Context, operation: &Operation) -> Result<(), String> {
         if matches!(operation, Operation::Declaration(_)) {
             return Err("a declaration counts only with its validator's vote; give it to that node as a swap".into());
+        }
+        if matches!(operation, Operation::Rejoin(_)) {
+            return Err("a rejoin counts only once its validator uses it; run `qledger node rejoin` there".into());
         }
         let key = OperationKey::from_operation(operation, &self.operations);
         if !key.is_change() && self.operations.get(&key).is_some_and(|pending| pending != operation) {
@@ -145,6 +180,9 @@ impl EvidencePool {
         membership: &mut Membership,
         operation: &Operation,
     ) -> Result<(), String> {
+        if is_excused_on_chain(context, operation) {
+            return Err("a recorded rejoin or pardon covers these votes".into());
+        }
         apply_operation(membership, &*context.verifier, context.get_height(), operation)
             .map_err(|error| error.to_string())
     }
@@ -160,11 +198,13 @@ impl EvidencePool {
         true
     }
 
-    /// Includes the own declaration, because a remote signer may be down when the operator is told of its swap.
+    /// Includes the own declaration, because a remote signer may be down when the operator is told of its swap,
+    /// and the own permit, because peers keep it only in memory.
     pub fn store_operations(&self, context: &Context, outbox: &mut Outbox) {
         let own_declaration = context.validator.and_then(|id| self.get_declaration(id));
         let operations = self.list_gossiped().chain(&self.deferred).chain(own_declaration);
-        outbox.push_effect(Effect::StoreOperations(operations.cloned().collect()));
+        let own_rejoin = self.get_own_rejoin(context).cloned().map(Operation::Rejoin);
+        outbox.push_effect(Effect::StoreOperations(operations.cloned().chain(own_rejoin).collect()));
     }
 
     /// An operation that is invalid here is dropped silently: it may have been recorded while it travelled.
@@ -229,7 +269,10 @@ impl EvidencePool {
     pub fn select_operations(&self, context: &Context, contradictions: &Contradictions) -> Vec<Operation> {
         let mut candidates = Vec::from_iter(&self.operations);
         candidates.chunk_by_mut(|(left, _), (right, _)| left.is_change() && right.is_change()).for_each(<[_]>::reverse);
-        let selected = self.filter_operations(context, candidates.into_iter().map(|(_, operation)| operation));
+        let rejoins = self.list_unrecorded_rejoins(context);
+        let candidates = candidates.into_iter().map(|(_, operation)| operation);
+        let selected =
+            self.filter_operations(context, candidates.filter(|operation| is_due(context, operation)).chain(&rejoins));
         if !selected.iter().any(|operation| matches!(operation, Operation::Change(_))) {
             return selected;
         }

@@ -112,6 +112,9 @@ impl Replica {
         };
         replica.evidence.restore_proposals(&replica.context, boot.proposals);
         replica.adopt_membership();
+        if let Some(rejoin) = replica.evidence.get_own_rejoin(&replica.context) {
+            replica.recovery.restore_permitted_height(rejoin.height);
+        }
         replica.start_height();
         let effects = replica.step(now, Event::Tick);
         (replica, effects)
@@ -292,6 +295,7 @@ impl Replica {
         self.round_trips.advance_probes(&mut self.context, &mut self.outbox);
 
         let (context, outbox, round) = (&self.context, &mut self.outbox, self.consensus.get_round_view());
+        self.evidence.drop_excused_votes(context, outbox);
         self.evidence.advance_proposal_store(context, outbox, self.consensus.get_round());
         self.mempool.inspect_operations(context, self.evidence.list_gossiped());
         self.consensus.store_disputed(outbox);

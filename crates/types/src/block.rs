@@ -68,6 +68,13 @@ pub struct Body {
     pub transaction_count: Option<u32>,
 }
 
+impl Body {
+    /// Whether the next height starts a membership epoch.
+    pub fn changes_membership(&self) -> bool {
+        self.operations.iter().any(Operation::changes_membership)
+    }
+}
+
 impl BorshSerialize for Body {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         encode_extended_list(writer, &self.cut, self.transaction_count)?;

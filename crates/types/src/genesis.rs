@@ -89,6 +89,7 @@ impl Genesis {
             lane_tips: vec![LaneTip::EMPTY; count],
             penalties: vec![Penalty::default(); count],
             burst_usage: (self.version >= GENESIS_VERSION).then_some(0),
+            excused_heights: Default::default(),
         };
         ChainTip {
             height: 0,

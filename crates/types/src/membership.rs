@@ -1,5 +1,6 @@
 //! The registry: who validates (membership), and what changes with every block (progress).
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
@@ -236,20 +237,23 @@ pub struct Progress {
     pub penalties: Vec<Penalty>,
     /// The transactions that the burst pool lacks. Absent before consensus version 2.
     pub burst_usage: Option<u64>,
+    /// Each validator's double votes at or below this height are no evidence. Empty before rule version 3.
+    pub excused_heights: BTreeMap<ValidatorId, Height>,
 }
 
 impl BorshSerialize for Progress {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        borsh::to_writer(&mut *writer, &self.lane_tips)?;
+        let excused_heights = Some(&self.excused_heights).filter(|heights| !heights.is_empty());
+        encode_extended_list(writer, &self.lane_tips, excused_heights)?;
         encode_extended_list(writer, &self.penalties, self.burst_usage)
     }
 }
 
 impl BorshDeserialize for Progress {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let lane_tips = Vec::deserialize_reader(reader)?;
+        let (lane_tips, excused_heights) = decode_extended_list(reader)?;
         let (penalties, burst_usage) = decode_extended_list(reader)?;
-        Ok(Self { lane_tips, penalties, burst_usage })
+        Ok(Self { lane_tips, penalties, burst_usage, excused_heights: excused_heights.unwrap_or_default() })
     }
 }
 

@@ -151,9 +151,16 @@ pub enum Operation {
         rotation: Signed<Rotation>,
         key_signature: Signature,
     },
+    /// From rule version 3 on.
+    Rejoin(Signed<Rejoin>),
 }
 
 impl Operation {
+    /// A `Rejoin` starts no epoch, because one operator can sign one for every block.
+    pub fn changes_membership(&self) -> bool {
+        !matches!(self, Self::Rejoin(_))
+    }
+
     /// The form that has the same effect, without a new key's signature.
     pub fn strip_key_proof(&self) -> Cow<'_, Self> {
         match self {
@@ -164,7 +171,7 @@ impl Operation {
 }
 
 /// An operator's permission for a validator that lost its signing record to vote at `height` and the next
-/// height, although some validators have not answered it. Never recorded on chain.
+/// height, although some validators have not answered it.
 #[derive(
     Debug,
     Clone,
@@ -182,6 +189,13 @@ impl Operation {
 pub struct Rejoin {
     pub validator: ValidatorId,
     pub height: Height,
+}
+
+impl Rejoin {
+    /// The last height at which the validator may sign a slot again: the one after the last at which it may rejoin.
+    pub fn get_last_height(&self) -> Height {
+        self.height.saturating_add(2)
+    }
 }
 
 impl Signable for Rejoin {

@@ -34,8 +34,12 @@ fn burst_pool_fields_extend_the_older_encodings() {
         let value_bytes = value.map_or(Vec::new(), |value| value.to_le_bytes().into());
         let bytes = [&[0, 0, 0, flag], &value_bytes[..], &[0; 4]].concat();
         assert_eq!((borsh::to_vec(&body).unwrap(), borsh::from_slice(&bytes).ok()), (bytes, Some(body)));
-        let progress =
-            qledger_types::Progress { lane_tips: vec![], penalties: vec![], burst_usage: value.map(u64::from) };
+        let progress = qledger_types::Progress {
+            lane_tips: vec![],
+            penalties: vec![],
+            burst_usage: value.map(u64::from),
+            excused_heights: Default::default(),
+        };
         let bytes = [&[0; 7][..], &[flag], &value_bytes, &vec![0; value_bytes.len()]].concat();
         assert_eq!((borsh::to_vec(&progress).unwrap(), borsh::from_slice(&bytes).ok()), (bytes, Some(progress)));
     }

@@ -138,6 +138,7 @@ fn sign_operation(operation: &mut Operation) {
         Operation::Rotation(rotation) | Operation::ProvedRotation { rotation, .. } => {
             *rotation = sign_as_operator(&rotation.content)
         }
+        Operation::Rejoin(rejoin) => *rejoin = sign_as_operator(&rejoin.content),
         Operation::Change(_) => {}
     }
 }

@@ -100,11 +100,15 @@ def compare_copies(history: History, receipt_reads: list[Exchange], body_reads: 
     report.summary["block_content_reads"] += len(receipt_reads) + len(body_reads)
 
 
+def changes_membership(body: Json) -> bool:
+    return any("rejoin" not in operation for operation in body["operations"])
+
+
 def check_link(parent: Json, block: Block, memberships: list[Json], report: Report) -> None:
     """Check a header against its own block, its parent and the memberships."""
     view, header, body = block.view, block.view["header"], block.view["body"]
-    epoch = parent["header"]["membership_epoch"] + bool(parent["body"]["operations"]) if parent["height"] else 0
-    next_epoch = min(epoch + bool(body["operations"]), len(memberships) - 1)
+    epoch = parent["header"]["membership_epoch"] + changes_membership(parent["body"]) if parent["height"] else 0
+    next_epoch = min(epoch + changes_membership(body), len(memberships) - 1)
     expectations = {
         "hash": (view["hash"], hash_structure("Header", header)),
         "height": (header["height"], parent["height"] + 1),

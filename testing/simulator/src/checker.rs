@@ -177,6 +177,7 @@ impl World {
                     if is_proposal { Counter::DoubleProposalRecorded } else { Counter::DoubleVoteRecorded }
                 }
                 Operation::Declaration(_) => Counter::Swap,
+                Operation::Rejoin(_) => Counter::RejoinRecorded,
                 Operation::Rotation(_) | Operation::ProvedRotation { .. } => Counter::KeyRotated,
                 Operation::Change(approved) => match approved.change.action {
                     ChangeAction::AddValidator(_) => Counter::ValidatorAdded,

@@ -22,7 +22,7 @@ define_counters! {
     EmptyDisk, CopiedDisk, MassRestore, SigningRecordLoss, LockedBlockDestroyed,
     // Executor faults and operator actions.
     ExecutorKill, WrongResult, ExecutorCrash, ExecutorHang, BadImport, ConsecutiveBug,
-    Swap, Patch, OperatorRejoin, ValidatorAdded,
+    Swap, Patch, OperatorRejoin, RejoinRecorded, ValidatorAdded,
     ValidatorRemoved, StakeChanged, ParametersChanged, ValidatorUnjailed, KeyRotated, RulesUpgraded,
     // Byzantine behavior.
     TwinStarted, EquivocatingProposal, ColludingVote, WholeImplementationByzantine, ForkedBatch, WithheldBatch,

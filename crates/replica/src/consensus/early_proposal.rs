@@ -29,7 +29,7 @@ pub(super) fn has_tip_as_parent(context: &Context, block: &Block) -> bool {
 
 /// The tip that `lock` would finalize, if this validator proposes first on top of it.
 fn build_locked_tip(context: &Context, votes: &VoteKeeper, lock: Lock) -> Option<Arc<ChainTip>> {
-    let block = votes.get_block(&lock.value.block_hash).filter(|block| block.body.operations.is_empty())?;
+    let block = votes.get_block(&lock.value.block_hash).filter(|block| !block.body.changes_membership())?;
     let registry = check_block(&context.tip, &*context.verifier, block).ok()?;
     let proposer = select_proposer(&registry, context.get_height().saturating_add(1), 0);
     (Some(proposer) == context.validator).then(|| Arc::new(build_tip(&block.header, lock.value.result, registry)))

@@ -9,7 +9,7 @@ use crate::outbox::Outbox;
 /// A double proposal is never excused (P5).
 pub(super) fn is_excused(rejoin: &Rejoin, operation: &Operation) -> bool {
     matches!(operation, Operation::Evidence(Evidence::DoubleVote { first, .. })
-        if first.validator == rejoin.validator && matches!(first.height.checked_sub(rejoin.height), Some(0 | 1)))
+        if first.validator == rejoin.validator && (rejoin.height..=rejoin.get_last_height()).contains(&first.height))
 }
 
 impl EvidencePool {
@@ -22,10 +22,22 @@ impl EvidencePool {
             return false;
         }
         self.rejoins.insert(rejoin.validator, rejoin.clone());
-        if self.operations.extract_if(.., |_, operation| is_excused(rejoin, operation)).count() > 0 {
+        let excused_count = self.operations.extract_if(.., |_, operation| is_excused(rejoin, operation)).count();
+        if excused_count > 0 || context.validator == Some(rejoin.validator) {
             self.store_operations(context, outbox);
         }
         true
+    }
+
+    pub fn get_own_rejoin(&self, context: &Context) -> Option<&Signed<Rejoin>> {
+        self.rejoins.get(&context.validator?)
+    }
+
+    pub(super) fn list_unrecorded_rejoins(&self, context: &Context) -> Vec<Operation> {
+        let excused_heights = &context.tip.registry.progress.excused_heights;
+        let is_unrecorded =
+            |rejoin: &&Signed<Rejoin>| excused_heights.get(&rejoin.validator) < Some(&rejoin.get_last_height());
+        self.rejoins.values().filter(is_unrecorded).cloned().map(Operation::Rejoin).collect()
     }
 
     /// For a new connection. The peer's own permit restores what its restart has lost.

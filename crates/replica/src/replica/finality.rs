@@ -123,7 +123,7 @@ impl Replica {
         self.context.peers.list_observers().for_each(|observer| self.outbox.send_message(observer, status.clone()));
         if self.context.tip.height.is_multiple_of(OPERATION_REPEAT_HEIGHTS) {
             let proposers = self.consensus.get_round_view().proposers;
-            for operation in self.evidence.list_gossiped().cloned() {
+            for operation in self.evidence.list_due(&self.context).cloned() {
                 self.outbox.send_to_proposers(&self.context, proposers, &Message::Operation(operation));
             }
         }

@@ -102,7 +102,7 @@ impl Replica {
             let (body, transaction_count) =
                 self.mempool.build_body(&parent, cut, self.evidence.select_operations(context, &self.contradictions));
             let is_ready = is_due || transaction_count > TARGET_BLOCK_TRANSACTIONS;
-            (is_ready && body.operations.is_empty()).then_some(body)
+            (is_ready && !body.changes_membership()).then_some(body)
         });
         self.consensus.early_proposal.request_signature(context, &parent, body)
     }

@@ -1,10 +1,19 @@
 //! A swap or rejoin needs the signature of this validator's operator, on this chain (C20, C24).
 
+use std::sync::Arc;
+
+use qledger_registry::DOUBLE_VOTE_DELAY_HEIGHTS;
 use qledger_replica::{Effect, Event, Report};
 use qledger_types::testing::{derive_operator_key, derive_validator_key};
-use qledger_types::{Choice, Declaration, Evidence, Hash, Message, Phase, Rejoin, Signable, Signed, ValidatorId, Vote};
+use qledger_types::{
+    Block, Body, Choice, Declaration, Evidence, Hash, Header, Membership, Message, Operation, Phase, Rejoin, Rules,
+    Signable, Signed, ValidatorId, Vote,
+};
 
-use crate::fixture::{CHAIN_ID, Fixture, Options, build_answer, build_empty_block, build_nil_prevote, sign_vote};
+use crate::fixture::{
+    BOOT_UNIX_MS, CHAIN_ID, Fixture, Options, build_answer, build_block, build_empty_block, build_genesis_tip,
+    build_nil_prevote, sign_vote,
+};
 
 const VALIDATOR: ValidatorId = 1;
 const OTHER_VALIDATOR: ValidatorId = 2;
@@ -148,9 +157,7 @@ fn test_bug_416_rejoined_validator_proposes_only_if_no_other_does() {
 fn test_bug_416_own_operators_permit_excuses_the_double_votes_of_its_height() {
     for (operator, height, expected_count) in [(0, 1, 0), (1, 1, 1), (0, 2, 1)] {
         let mut fixture = Fixture::boot_validator(3, Options::default());
-        let [first, second] =
-            [Choice::Nil, Choice::Failed(Hash::ZERO)].map(|choice| Box::new(sign_vote(0, 0, Phase::Prevote, choice)));
-        let evidence = Message::Operation(qledger_types::Operation::Evidence(Evidence::DoubleVote { first, second }));
+        let evidence = Message::Operation(build_double_vote());
         for message in [evidence.clone(), Message::Rejoin(sign_rejoin(0, operator, height)), evidence] {
             fixture.deliver_message(1, message);
         }
@@ -158,19 +165,81 @@ fn test_bug_416_own_operators_permit_excuses_the_double_votes_of_its_height() {
     }
 }
 
-#[test]
-#[should_panic(expected = "known issue 416")]
-fn test_bug_416_block_with_excused_double_votes_gets_no_prevote_for_its_value() {
-    let mut fixture = Fixture::boot_validator(2, Options::default());
-    fixture.complete_recovery();
-    fixture.deliver_message(0, Message::Rejoin(sign_rejoin(0, 0, 1)));
+fn build_double_vote() -> Operation {
     let [first, second] =
         [Choice::Nil, Choice::Failed(Hash::ZERO)].map(|choice| Box::new(sign_vote(0, 0, Phase::Prevote, choice)));
-    let operations = vec![qledger_types::Operation::Evidence(Evidence::DoubleVote { first, second })];
-    let body = qledger_types::Body { operations, ..Default::default() };
-    fixture.deliver_proposal(&crate::fixture::build_block(&fixture.tip, 2, fixture.now.unix_ms, body));
-    let choice = fixture.take_votes()[0].choice;
-    assert!(!matches!(choice, Choice::Value(_)), "known issue 416");
+    Operation::Evidence(Evidence::DoubleVote { first, second })
+}
+
+fn boot_under_rule_version(version: u16, finalized_height: u64, operations: Vec<Operation>) -> Fixture {
+    let mut options = Options { operations, ..Options::default() };
+    Arc::make_mut(&mut options.tip.registry.membership).rules = Some(Rules { version, ..Rules::default() });
+    options.tip.height = finalized_height;
+    let mut fixture = Fixture::boot_validator(2, options);
+    fixture.complete_recovery();
+    fixture
+}
+
+/// The operations of the first block that the validator proposes.
+fn list_proposed_operations(fixture: &mut Fixture) -> Vec<Operation> {
+    let find_block = |round| {
+        fixture.enter_round(round);
+        fixture.advance_time(300);
+        fixture.take_proposed_blocks().pop()
+    };
+    (3..20).find_map(find_block).unwrap().body.operations.clone()
+}
+
+#[test]
+fn test_bug_416_block_with_excused_double_votes_gets_no_prevote_for_its_value() {
+    let body = Body { operations: vec![build_double_vote()], ..Body::default() };
+    let block = build_block(&build_genesis_tip(), 2, BOOT_UNIX_MS, body);
+    for rule_version in [2, 3] {
+        let mut fixture = boot_under_rule_version(rule_version, 0, Vec::new());
+        let mut membership = Membership { epoch: 1, ..Membership::clone(&fixture.tip.registry.membership) };
+        membership.validators[0].has_double_vote = true;
+        let header = Header { next_membership_hash: membership.compute_hash(), ..block.header.clone() };
+        fixture.deliver_proposal(&Arc::new(Block { header, body: block.body.clone() }));
+        assert_eq!(matches!(fixture.take_votes()[0].choice, Choice::Value(_)), rule_version == 2);
+    }
+}
+
+#[test]
+fn test_bug_416_proposer_records_a_permit_at_once_and_double_votes_after_their_delay() {
+    let rejoin = sign_rejoin(1, 1, 1);
+    for (height, expected_evidence) in [(DOUBLE_VOTE_DELAY_HEIGHTS - 1, None), (DOUBLE_VOTE_DELAY_HEIGHTS, Some(()))] {
+        let mut fixture = boot_under_rule_version(3, height, Vec::new());
+        fixture.deliver_message(1, Message::Operation(build_double_vote()));
+        fixture.deliver_message(1, Message::Rejoin(rejoin.clone()));
+        let evidence = expected_evidence.map(|()| build_double_vote());
+        let expected = Vec::from_iter(evidence.into_iter().chain([Operation::Rejoin(rejoin.clone())]));
+        assert_eq!(list_proposed_operations(&mut fixture), expected);
+    }
+}
+
+#[test]
+fn test_bug_416_recorded_permit_removes_pending_double_votes() {
+    let mut fixture = boot_under_rule_version(3, 0, vec![build_double_vote()]);
+    assert_eq!(fixture.get_status().pending_operations, [build_double_vote()]);
+    let body = Body { operations: vec![Operation::Rejoin(sign_rejoin(0, 0, 1))], ..Body::default() };
+    fixture.fetch_block(build_block(&fixture.tip, 0, 1, body));
+    fixture.deliver_message(1, Message::Operation(build_double_vote()));
+    assert_eq!(fixture.get_status().pending_operations, []);
+}
+
+#[test]
+fn test_bug_416_own_permit_survives_a_restart_of_all_validators() {
+    let mut fixture = Fixture::boot_validator(0, Options { record: Default::default(), ..Options::default() });
+    fixture.deliver_event(Event::Rejoin(sign_rejoin(0, 0, 1)));
+    [1, 2].into_iter().for_each(|id| fixture.deliver_answer(id, build_answer(0, 0)));
+    fixture.advance_time(1000);
+    let mut stored = fixture.take_effects(|effect| match effect {
+        Effect::StoreOperations(operations) => Some(operations),
+        _ => None,
+    });
+    let mut fixture = Fixture::boot_validator(0, Options { operations: stored.pop().unwrap(), ..Options::default() });
+    let is_permit = |effect| matches!(effect, Effect::Send { message: Message::Rejoin(_), .. }).then_some(());
+    assert_eq!(fixture.take_effects(is_permit).len(), 3);
 }
 
 /// Validator 0 has rejoined height 1 with a permit, and is in round 4.

@@ -78,7 +78,7 @@ impl Stores {
     /// Stores the evidence and the membership transition of a block that has any.
     pub(super) fn record_operations(&self, finalized: &FinalizedBlock, head: &Head) -> Result<()> {
         let membership = &head.tip.registry.membership;
-        if let Some(certified) = head.certified.as_ref().filter(|_| !finalized.block.body.operations.is_empty()) {
+        if let Some(certified) = head.certified.as_ref().filter(|_| finalized.block.body.changes_membership()) {
             self.memberships.append_evidence(&finalized.block)?;
             let transition = MembershipTransition { certified: certified.clone(), membership: (**membership).clone() };
             self.memberships.append_transitions(&[transition])?;

@@ -127,7 +127,7 @@ fn is_sequence_used(membership: &Membership, operation: &Operation) -> bool {
         Operation::Rotation(rotation) | Operation::ProvedRotation { rotation, .. } => {
             membership.get_active(rotation.validator).is_some_and(|member| member.rotation_count >= rotation.sequence)
         }
-        Operation::Evidence(_) | Operation::Declaration(_) => false,
+        Operation::Evidence(_) | Operation::Declaration(_) | Operation::Rejoin(_) => false,
     }
 }
 
@@ -158,6 +158,6 @@ fn is_in_effect(status: &AdminStatus, operation: &Operation) -> bool {
         Operation::Rotation(rotation) | Operation::ProvedRotation { rotation, .. } => (membership
             .get_active(rotation.validator))
         .is_some_and(|member| member.key == rotation.key && member.address == rotation.address),
-        Operation::Evidence(_) | Operation::Declaration(_) => false,
+        Operation::Evidence(_) | Operation::Declaration(_) | Operation::Rejoin(_) => false,
     }
 }
