@@ -96,6 +96,11 @@ async fn maintain_session(context: Context, target: Target) {
             _ => shared.peers.write().incompatible_versions.remove(&target.address),
         };
         if let Err(error) = result {
+            if let ConnectionError::Key { actual, .. } = error
+                && let Err(error) = Box::pin(dial_successor(&context, &target.address, actual)).await
+            {
+                tracing::debug!(address = target.address, "cannot connect to the unregistered key: {error}");
+            }
             if matches!(error, ConnectionError::RefusedLocally(Refusal::SameKey)) {
                 return tracing::debug!(address = target.address, "ignoring a seed that has this node's key");
             }
@@ -116,6 +121,19 @@ async fn maintain_session(context: Context, target: Target) {
         let is_connected = key.is_some_and(|key| shared.peers.read().sessions.contains_key(&key));
         delay = if is_connected { Duration::ZERO } else { delay.saturating_sub(start_time.elapsed()) };
     }
+}
+
+/// N18: a node that reaches no validator may have missed every rotation, so it dials the `key` that answered at a
+/// validator's `address`. That key stays unknown, and is not served.
+async fn dial_successor(context: &Context, address: &str, key: PublicKey) -> Result<(), ConnectionError> {
+    let is_needed = {
+        let peers = context.shared.peers.read();
+        !peers
+            .iterate_open_sessions()
+            .any(|session| session.peer == key || peers.validators.contains_key(&session.peer))
+    };
+    let target = Target { key: Some(key), address: address.into() };
+    if is_needed { dial_control(context, &target, &mut None).await } else { Ok(()) }
 }
 
 /// Sets `key` as soon as TLS has proved it.

@@ -42,6 +42,9 @@ fn build_ledger_options(node: &Arc<Node>) -> LedgerOptions {
         let event = match event {
             StorageEvent::BatchesSynced { ordinal } => Event::BatchesSynced { ordinal },
             StorageEvent::Committed { height } => Event::Committed { height },
+            StorageEvent::Failed(error @ StorageError::HistoryMismatch { .. }) => {
+                return node.report_failure(&trust::record_mismatch(&node, error));
+            }
             StorageEvent::Failed(error) => {
                 return node.report_failure(&anyhow!(error).context("signing stopped: storage failed"));
             }
@@ -196,6 +199,7 @@ async fn run_until_replaced(
         snapshot = fetch_later_snapshot(node, &ledger, commands) => Some(snapshot?),
         () = wait_for_state_damage(&ledger) => None,
         Err(error) = starting_point.watch_conflicts(node, &ledger) => return Err(error),
+        Err(error) = trust::watch_archive_links(node, &ledger) => return Err(error),
         _ = backfill => anyhow::bail!("backfill stopped"),
         never = server.run_release_timer() => match never {},
     };
@@ -240,11 +244,8 @@ async fn fetch_snapshot(
     transport: Arc<impl Transport>,
     ledger: Option<&Arc<Ledger>>,
 ) -> Result<Option<Snapshot>> {
-    let mut transitions = Vec::new();
-    if let Some(ledger) = ledger.cloned() {
-        let epoch = ledger.get_head().tip.registry.membership.epoch;
-        transitions = spawn_blocking(move || ledger.list_transitions(0, epoch as usize)).await??;
-    }
+    let (own_node, own_ledger) = (Arc::clone(node), ledger.cloned());
+    let transitions = spawn_blocking(move || trust::list_known_transitions(&own_node, own_ledger.as_deref())).await??;
     let options = SyncOptions {
         genesis: node.genesis.clone(),
         verifier: Arc::new(ChainVerifier(node.chain_id)),

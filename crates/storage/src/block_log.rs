@@ -11,12 +11,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use lru::LruCache;
 use parking_lot::{Mutex, RwLockReadGuard};
 use qledger_files::rename_durably;
-use qledger_types::{FinalizedBlock, Hash, Height, MemberId, Receipt, Salt, encode};
+use qledger_types::{FinalizedBlock, Hash, Header, Height, MemberId, Receipt, Salt, encode};
 use rangemap::RangeSet;
 
 use crate::block_record::{self, BlockReader, BlockSummary, Layout};
 use crate::directory::{BATCH_DIRECTORY, BLOCK_DIRECTORY};
-use crate::error::{IoContext, Result};
+use crate::error::{IoContext, Result, StorageError};
 use crate::files::{build_numbered_path, list_numbers, remove_file};
 use crate::log_file::{Extent, LogFile};
 use crate::manifest::Manifest;
@@ -404,6 +404,17 @@ impl BlockLog {
     }
 
     /// `indexes` is clamped to the block's receipt count.
+    /// Fails if the stored block at `height` is not the parent, the equal or the child of `header` that its height implies.
+    pub fn check_link(&self, height: Height, header: &Header) -> Result<()> {
+        let stored = if self.has_block(height) { self.read_summary(height)? } else { None };
+        let is_linked = stored.map(|summary| summary.block).is_none_or(|stored| match height.cmp(&header.height) {
+            std::cmp::Ordering::Less => stored.header.compute_hash() == header.parent_hash,
+            std::cmp::Ordering::Equal => stored.header == *header,
+            std::cmp::Ordering::Greater => stored.header.parent_hash == header.compute_hash(),
+        });
+        if is_linked { Ok(()) } else { Err(StorageError::HistoryMismatch { height }) }
+    }
+
     pub fn read_receipts(&self, height: Height, indexes: Range<u32>) -> Result<Option<Vec<Receipt>>> {
         let read_receipts = |file: &LogFile, extent, layout: Layout| {
             self.reader.read_receipts(file, extent, layout, clamp_indexes(indexes, layout.receipt_count as usize))

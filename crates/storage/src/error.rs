@@ -18,6 +18,9 @@ pub enum StorageError {
     Write { path: PathBuf, reason: String },
     #[error("{} is damaged at offset {offset}", path.display())]
     Damaged { path: PathBuf, offset: u64 },
+    /// Fatal: the data directory holds blocks of two histories.
+    #[error("stored block {height} is of another history than this node's chain; start with an empty data_dir")]
+    HistoryMismatch { height: u64 },
     #[error("{0}")]
     InvalidInput(String),
     #[error("the certified state failed: {0}")]

@@ -44,7 +44,7 @@ pub use ledger::{
 };
 pub use manifest::MissingBatches;
 pub use member_outputs::MemberOutputs;
-pub use membership_log::RecordedEvidence;
+pub use membership_log::{RecordedEvidence, read_stored_transitions};
 pub use monitor::StorageEvent;
 pub use record_file::RecordFile;
 pub use settings::StorageSettings;

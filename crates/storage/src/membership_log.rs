@@ -12,6 +12,8 @@ use crate::error::Result;
 use crate::log_file::{Extent, LogFile};
 use crate::monitor::Monitor;
 
+const FILE_NAME: &str = "membership.log";
+
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct RecordedEvidence {
     /// The height of the block that recorded it.
@@ -47,9 +49,23 @@ pub struct MembershipLog {
     contents: Mutex<Contents>,
 }
 
+/// The intact transitions in `data_directory`, by the epoch that each begins. They can be above the ledger's state.
+/// Writes nothing, so a ledger may be open.
+pub fn read_stored_transitions(data_directory: &Path) -> Result<BTreeMap<u64, MembershipTransition>> {
+    let mut transitions = BTreeMap::new();
+    let Some(file) = LogFile::open(&data_directory.join(FILE_NAME), false)? else { return Ok(transitions) };
+    let monitor = Monitor::new(Arc::new(drop), Arc::default());
+    for (key, extent) in file.scan_records(&monitor)?.records {
+        if let Key::Transition { epoch: epoch @ 1.. } = key {
+            transitions.extend(monitor.filter_damage(file.read_value(extent))?.map(|transition| (epoch, transition)));
+        }
+    }
+    Ok(transitions)
+}
+
 impl MembershipLog {
     pub fn open(data_directory: &Path, genesis: &Genesis, monitor: Arc<Monitor>) -> Result<Self> {
-        let file = LogFile::create(&data_directory.join("membership.log"))?;
+        let file = LogFile::create(&data_directory.join(FILE_NAME))?;
         let scan = file.scan_records(&monitor)?;
         file.recover_tail(0, scan.end)?;
         let mut contents = Contents {

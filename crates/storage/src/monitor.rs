@@ -83,9 +83,9 @@ impl Monitor {
         }
     }
 
-    /// Makes a write error on a caller's thread as fatal as one on a storage thread.
+    /// Makes a write error or a history mismatch on a caller's thread as fatal as one on a storage thread.
     pub fn escalate_write_error<T>(&self, result: Result<T>) -> Result<T> {
-        if let Err(error @ StorageError::Write { .. }) = &result {
+        if let Err(error @ (StorageError::Write { .. } | StorageError::HistoryMismatch { .. })) = &result {
             self.report_failure(error.clone());
         }
         result

@@ -77,13 +77,8 @@ pub async fn run_backfill<T: Transport>(
     verifier: Arc<dyn SignatureVerifier>,
     is_archive: bool,
 ) {
-    let [memberships, blocks, payments, recent_batches, old_batches] = std::array::from_fn(|_| Backfill {
-        transport: Arc::clone(&transport),
-        ledger: Arc::clone(&ledger),
-        verifier: Arc::clone(&verifier),
-        rotation: Mutex::default(),
-        idle_interval: Mutex::new(MIN_IDLE_INTERVAL),
-    });
+    let [memberships, blocks, payments, recent_batches, old_batches] =
+        std::array::from_fn(|_| Backfill::new(&transport, &ledger, &verifier));
     tokio::join!(
         memberships.run_membership_task(),
         blocks.run_block_task(is_archive),
@@ -93,7 +88,27 @@ pub async fn run_backfill<T: Transport>(
     );
 }
 
+/// Requests the first missing transitions once, for a caller that runs no backfill yet. Pauses if it gets none.
+pub async fn restore_transitions<T: Transport>(
+    transport: &Arc<T>,
+    ledger: &Arc<Ledger>,
+    verifier: Arc<dyn SignatureVerifier>,
+) {
+    let backfill = Backfill::new(transport, ledger, &verifier);
+    backfill.finish_pass(backfill.fill_transitions().await).await;
+}
+
 impl<T: Transport> Backfill<T> {
+    fn new(transport: &Arc<T>, ledger: &Arc<Ledger>, verifier: &Arc<dyn SignatureVerifier>) -> Self {
+        Self {
+            transport: Arc::clone(transport),
+            ledger: Arc::clone(ledger),
+            verifier: Arc::clone(verifier),
+            rotation: Mutex::default(),
+            idle_interval: Mutex::new(MIN_IDLE_INTERVAL),
+        }
+    }
+
     /// Sleeps unless `result`, the number of responses that a pass stored, is positive.
     async fn finish_pass(&self, result: Result<usize, StorageError>) {
         if result.inspect_err(|error| tracing::warn!(%error, "backfill failed")).is_ok_and(|count| count > 0) {

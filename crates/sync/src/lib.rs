@@ -18,7 +18,7 @@ mod transport;
 mod trust;
 mod trusted_peers;
 
-pub use backfill::run_backfill;
+pub use backfill::{restore_transitions, run_backfill};
 pub use block_ranges::request_block_bytes;
 pub use conflict::{Conflict, ConflictKind, watch_conflicts};
 pub use driver::{SyncError, SyncOptions, sync_state};

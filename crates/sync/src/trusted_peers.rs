@@ -8,16 +8,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
-use qledger_storage::{Ledger, Snapshot, StorageError};
+use qledger_storage::{Ledger, StorageError};
 use qledger_types::{
-    CertifiedHeader, ChainTip, ChainVerifier, FinalizedBlock, Genesis, Header, Height, Membership, PublicKey,
-    TrustedHeader,
+    CertifiedHeader, ChainTip, ChainVerifier, FinalizedBlock, Header, Height, Membership, PublicKey, TrustedHeader,
 };
 use tokio::sync::SetOnce;
 
 use crate::Transport;
 use crate::history::{read_block_hash, read_epoch_hash, read_membership};
-use crate::protocol::{Failure, Request, decode_payload};
+use crate::protocol::{Failure, HistoryDigest, Request, decode_payload};
 use crate::transport::{HISTORY_TIMEOUT_MS, request_block, request_payload, run_blocking};
 use crate::trust::verify_block;
 
@@ -39,13 +38,11 @@ pub fn has_former_keys(previous: &Membership, current: &Membership) -> bool {
     has_stake_third(previous, |key| current.find_by_key(key).is_none())
 }
 
-/// Whether keys that are still in use certified `header`, so that it is an ancestor of `snapshot`.
-pub fn is_signed_by_current_keys(header: &Header, genesis: &Genesis, snapshot: &Snapshot) -> bool {
-    let first = genesis.build_membership();
-    let memberships = std::iter::once(&first).chain(snapshot.transitions.iter().map(|next| &next.membership));
-    let mut memberships = memberships.skip_while(|membership| membership.epoch != header.membership_epoch).peekable();
-    memberships.peek().is_some_and(|signers| !has_former_keys(signers, &snapshot.tip.registry.membership))
-        && memberships.take(2).any(|membership| membership.compute_hash() == header.next_membership_hash)
+/// Whether keys that are still in use certified `header`. `memberships` are those of one chain, from epoch 0 on.
+pub fn is_signed_by_current_keys(header: &Header, memberships: &[&Membership]) -> bool {
+    let later = memberships.get(header.membership_epoch as usize..).unwrap_or_default();
+    later.first().zip(later.last()).is_some_and(|(signers, current)| !has_former_keys(signers, current))
+        && later.iter().take(2).any(|membership| membership.compute_hash() == header.next_membership_hash)
 }
 
 /// Returns once validators with a third of the stake of `current` have supplied `header`.
@@ -68,6 +65,8 @@ pub async fn confirm_header(transport: &impl Transport, header: &Header, current
 pub struct TrustedPeers<T> {
     transport: Arc<T>,
     trusted: TrustedHeader,
+    /// The trusted header, if it ends an epoch and the node stores it. Peers never prune those.
+    epoch_end: Option<Header>,
     header: SetOnce<Header>,
     peers: Mutex<BTreeSet<PublicKey>>,
 }
@@ -96,7 +95,17 @@ impl<T: Transport> Transport for TrustedPeers<T> {
 
 impl<T: Transport> TrustedPeers<T> {
     pub fn new(transport: Arc<T>, trusted: TrustedHeader) -> Self {
-        Self { transport, trusted, header: SetOnce::new(), peers: Mutex::default() }
+        Self { transport, trusted, epoch_end: None, header: SetOnce::new(), peers: Mutex::default() }
+    }
+
+    /// Trusts `header`, the last of its epoch.
+    pub fn from_epoch_end(transport: Arc<T>, header: Header) -> Self {
+        let trusted = TrustedHeader { height: header.height, block_hash: header.compute_hash() };
+        Self { epoch_end: Some(header), ..Self::new(transport, trusted) }
+    }
+
+    pub fn get_trusted_header(&self) -> TrustedHeader {
+        self.trusted
     }
 
     /// Must run beside the other methods.
@@ -109,10 +118,18 @@ impl<T: Transport> TrustedPeers<T> {
         }
     }
 
+    async fn fetch_header(&self, peer: PublicKey) -> Result<Option<Header>, Failure> {
+        let fetch_payload = |request| request_payload(&*self.transport, peer, request, QUERY_TIMEOUT_MS);
+        let Some(header) = &self.epoch_end else {
+            let payload = fetch_payload(Request::Header { height: self.trusted.height }).await?;
+            return Ok(Some(decode_payload::<CertifiedHeader>(&payload)?.header));
+        };
+        let payload = fetch_payload(Request::Digest { max_height: 0, max_epoch: header.membership_epoch + 1 }).await?;
+        Ok((decode_payload::<HistoryDigest>(&payload)?.epoch_hash == self.trusted.block_hash).then(|| header.clone()))
+    }
+
     async fn query_peer(&self, peer: PublicKey) {
-        let request = Request::Header { height: self.trusted.height };
-        if let Ok(payload) = request_payload(&*self.transport, peer, request, QUERY_TIMEOUT_MS).await
-            && let Ok(CertifiedHeader { header, .. }) = decode_payload(&payload)
+        if let Ok(Some(header)) = self.fetch_header(peer).await
             && (header.height, header.compute_hash()) == (self.trusted.height, self.trusted.block_hash)
         {
             self.peers.lock().insert(peer);

@@ -5,9 +5,11 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use qledger_storage::{Archive, Ledger, Snapshot};
-use qledger_sync::{Conflict, ConflictKind, Transport, TrustedPeers};
-use qledger_types::{ChainVerifier, Header, Height, TrustedHeader};
+use qledger_storage::{
+    Archive, Ledger, RemoteHistory, SEGMENT_HEIGHTS, Snapshot, StorageError, read_stored_transitions,
+};
+use qledger_sync::{Conflict, ConflictKind, Transport, TrustedPeers, has_former_keys};
+use qledger_types::{ChainVerifier, Header, Height, MembershipTransition, TrustedHeader};
 
 use super::{FetchOutcome, fetch_or_recover, fetch_snapshot, install_snapshot, open_ledger, wait_for_state_damage};
 use crate::node::Node;
@@ -16,6 +18,8 @@ use crate::node::Node;
 const CONFIRMED_FILE_NAME: &str = "trusted-header";
 /// The height of a conflict that no `trusted_header` has resolved.
 const CONFLICT_FILE_NAME: &str = "history-conflict";
+/// The error that showed that the data directory holds two histories.
+const MISMATCH_FILE_NAME: &str = "history-mismatch";
 const DAY_MS: u64 = 86_400_000;
 /// After this time on one history, a node no longer stops for a peer's different transition.
 const JOIN_PERIOD_MS: u64 = 3_600_000;
@@ -51,8 +55,20 @@ fn write_marker(node: &Node, name: &str, content: &impl ToString) -> Result<()> 
         .with_context(|| format!("cannot write {}", path.display()))
 }
 
-/// Returns the ledger once it contains the configured header, if there is one. Until then no replica runs.
+/// Keeps the node from starting again, since it would serve the other history until it found the mismatch again.
+pub fn record_mismatch(node: &Node, error: StorageError) -> anyhow::Error {
+    match write_marker(node, MISMATCH_FILE_NAME, &error) {
+        Ok(()) => error.into(),
+        Err(write_error) => write_error.context(error),
+    }
+}
+
+/// Returns the ledger once it contains the configured header, if there is one, and the stored transition that replaced
+/// its keys. Until then no replica runs.
 pub async fn establish_trust(node: &Arc<Node>, mut ledger: Option<Arc<Ledger>>) -> Result<Option<Arc<Ledger>>> {
+    if let Some(message) = read_marker(node, MISMATCH_FILE_NAME)? {
+        bail!("the file `{MISMATCH_FILE_NAME}` records an earlier error: {message}");
+    }
     let configured = node.config.trusted_header;
     let conflict = read_marker(node, CONFLICT_FILE_NAME)?;
     if let Some(text) = &conflict {
@@ -61,10 +77,16 @@ pub async fn establish_trust(node: &Arc<Node>, mut ledger: Option<Arc<Ledger>>) 
             || height <= node.config.replica.resolved_fork_height;
         ensure!(is_resolved, "this node saw a conflicting certified history at height {height}; {INSTRUCTION}");
     }
+    let mut has_reached_header = false;
     loop {
         let is_exempt = is_known_validator(node, ledger.as_deref());
-        let Some(trusted) = select_header(node, ledger.as_deref(), is_exempt)? else { break };
-        let peers = Arc::new(TrustedPeers::new(node.clone(), trusted));
+        let selected = if has_reached_header { None } else { select_header(node, ledger.as_deref(), is_exempt)? };
+        let peers = Arc::new(match (selected, find_unreached_rotation(node, ledger.as_deref())?) {
+            (Some(trusted), _) => TrustedPeers::new(node.clone(), trusted),
+            (None, Some(header)) => TrustedPeers::from_epoch_end(node.clone(), header),
+            (None, None) => break,
+        });
+        let (trusted, is_exempt) = (peers.get_trusted_header(), is_exempt || selected.is_none());
         let find_peer = async {
             tokio::select! {
                 _ = wait_for_trusted_header(&peers, trusted) => {}
@@ -81,7 +103,7 @@ pub async fn establish_trust(node: &Arc<Node>, mut ledger: Option<Arc<Ledger>>) 
             ledger = reach_header(node, &peers, trusted, ledger, is_exempt) => ledger?,
             never = peers.run_discovery() => match never {},
         });
-        break;
+        has_reached_header = true;
     }
     configured.iter().try_for_each(|trusted| write_marker(node, CONFIRMED_FILE_NAME, trusted))?;
     if conflict.is_some() {
@@ -90,11 +112,43 @@ pub async fn establish_trust(node: &Arc<Node>, mut ledger: Option<Arc<Ledger>>) 
     Ok(ledger)
 }
 
+/// After the loss of checkpoints, the state can be older than the stored transitions. If its keys are former ones, and
+/// could thus extend it by a false history, dials the newest membership and returns the header that began it.
+fn find_unreached_rotation(node: &Node, ledger: Option<&Ledger>) -> Result<Option<Header>> {
+    let Some((_, newest)) = read_stored_transitions(&node.config.data_dir)?.pop_last() else { return Ok(None) };
+    let (tip, header) = (read_tip(node, ledger), newest.certified.header);
+    // A transition is stored before its block, so after a power loss no node may have the next block yet.
+    if header.height <= tip.height + 1 || !has_former_keys(&tip.registry.membership, &newest.membership) {
+        return Ok(None);
+    }
+    node.connect_validators(&newest.membership);
+    Ok(Some(header))
+}
+
+/// The consecutive transitions from the genesis on, also those above the state. Reads the disk.
+pub fn list_known_transitions(node: &Node, ledger: Option<&Ledger>) -> Result<Vec<MembershipTransition>> {
+    let mut transitions = ledger.map_or(Ok(Vec::new()), |ledger| ledger.list_transitions(0, usize::MAX))?;
+    let mut stored = match read_stored_transitions(&node.config.data_dir) {
+        // The open ledger tolerates a bad sector at the end of the file.
+        Err(_) if ledger.is_some() => return Ok(transitions),
+        stored => stored?,
+    };
+    transitions.extend((transitions.len() as u64 + 1..).map_while(|epoch| stored.remove(&epoch)));
+    Ok(transitions)
+}
+
+fn read_tip(node: &Node, ledger: Option<&Ledger>) -> Arc<qledger_types::ChainTip> {
+    ledger.map_or_else(|| Arc::new(node.genesis.build_tip()), |ledger| ledger.get_head().tip.clone())
+}
+
 /// Such a node may start from a state of any age, because it may be needed to launch or resume the chain. The true
 /// validators dial it, so it sees their history too.
 fn is_known_validator(node: &Node, ledger: Option<&Ledger>) -> bool {
-    let tip = ledger.map_or_else(|| Arc::new(node.genesis.build_tip()), |ledger| ledger.get_head().tip.clone());
-    tip.registry.membership.list_active().any(|(_, validator)| validator.key == node.key.get_public_key())
+    read_tip(node, ledger)
+        .registry
+        .membership
+        .list_active()
+        .any(|(_, validator)| validator.key == node.key.get_public_key())
 }
 
 fn build_mismatch_error(node: &Node, trusted: TrustedHeader) -> anyhow::Error {
@@ -124,7 +178,7 @@ fn select_header(node: &Node, ledger: Option<&Ledger>, is_exempt: bool) -> Resul
         return Ok(None);
     }
     // After damage to the checkpoints, the block log is newer than the state.
-    let stored = read_newest_header(node, Height::MAX)?.filter(|header| is_recent(node, header.time_ms));
+    let stored = read_newest_header(node)?.filter(|header| is_recent(node, header.time_ms));
     let stored = stored.map(|header| TrustedHeader { height: header.height, block_hash: header.compute_hash() });
     match stored.into_iter().chain(unreached).max_by_key(|trusted| trusted.height) {
         None => Err(build_age_error(node, height)),
@@ -139,11 +193,10 @@ fn build_age_error(node: &Node, height: Height) -> anyhow::Error {
     )
 }
 
-fn read_newest_header(node: &Node, max_height: Height) -> Result<Option<Header>> {
+fn read_newest_header(node: &Node) -> Result<Option<Header>> {
     let archive = Archive::open(&node.config.data_dir, node.chain_id)?;
     // A damaged block reads as `None`.
-    let mut heights =
-        archive.list_stored_heights().into_iter().flatten().rev().skip_while(|height| *height > max_height);
+    let mut heights = archive.list_stored_heights().into_iter().flatten().rev();
     let newest = heights.find_map(|height| archive.read_block(height).transpose()).transpose()?;
     Ok(newest.map(|finalized| finalized.block.header.clone()))
 }
@@ -153,22 +206,59 @@ pub fn get_tip_header(ledger: &Ledger) -> Option<Header> {
     ledger.get_head().certified.as_ref().map(|certified| certified.header.clone())
 }
 
-/// Returns once the stored blocks may stay below `snapshot`, to which no hash links them. Former keys may have signed
-/// them. No ledger may be open, and `tip` is the result of [`get_tip_header`] for the last one.
+/// Waits while the store is unavailable. `None` if the catalog lacks `height`.
+async fn read_archived_header(node: &Node, height: Height) -> Result<Option<Header>> {
+    let Some(archive) = &node.archive else { return Ok(None) };
+    loop {
+        let history = Arc::clone(&archive.history);
+        match tokio::task::spawn_blocking(move || history.read_block(height)).await? {
+            Ok(block) => return Ok(block.map(|block| block.finalized.block.header.clone())),
+            Err(error) => tracing::error!(height, %error, "cannot compare the archive catalog with the chain"),
+        }
+        tokio::time::sleep(WARNING_INTERVAL).await;
+    }
+}
+
+/// Compares each archived segment above the head with the chain when the head reaches it, and thus before it is pruned.
+pub async fn watch_archive_links(node: &Node, ledger: &Arc<Ledger>) -> Result<()> {
+    let mut heights = node.archive.as_ref().map(|archive| archive.history.list_heights()).unwrap_or_default();
+    heights.remove(0..ledger.get_height() + 1);
+    for height in heights.into_iter().flatten().filter(|height| height.is_multiple_of(SEGMENT_HEIGHTS)) {
+        _ = ledger.subscribe_height().wait_for(|head_height| *head_height >= height).await;
+        let ledger = Arc::clone(ledger);
+        let own_hash = tokio::task::spawn_blocking(move || qledger_sync::read_block_hash(&ledger, height)).await?;
+        if let Ok(Some(own_hash)) = own_hash
+            && read_archived_header(node, height).await?.is_some_and(|header| header.compute_hash() != own_hash)
+        {
+            return Err(record_mismatch(node, StorageError::HistoryMismatch { height }));
+        }
+    }
+    Ok(())
+}
+
+/// Returns once the stored history may stay with `snapshot`, to which no hash links it. It is one chain, so its newest
+/// header stands for all of it, whatever the snapshot's height. No ledger may be open, and `tip` is the result of
+/// [`get_tip_header`] for the last one.
 pub async fn confirm_stored_history(
     node: &Arc<Node>,
     snapshot: &Snapshot,
     tip: Option<Header>,
     starting_point: Option<&StartingPoint>,
 ) -> Result<()> {
-    let Some(newest) = read_newest_header(node, snapshot.tip.height)? else { return Ok(()) };
-    // Blocks below the tip were confirmed only against it. The replay checks a block above the snapshot.
-    let is_newer = |header: &Header| tip.as_ref().is_none_or(|tip| header.height > tip.height);
-    let header = Some(newest).filter(is_newer).or(tip);
-    let is_unconfirmed = |header: &Header| !qledger_sync::is_signed_by_current_keys(header, &node.genesis, snapshot);
-    let Some(header) = header.filter(is_unconfirmed) else { return Ok(()) };
-    if starting_point.is_some_and(|start| start.is_empty && header.time_ms < start.time_ms) {
-        tracing::info!(header.height, "deleting the blocks of former keys that peers supplied during the state sync");
+    // The snapshot continues the known transitions, or precedes some of them.
+    let (first, known) = (node.genesis.build_membership(), list_known_transitions(node, None).unwrap_or_default());
+    let transitions = snapshot.transitions.iter().chain(known.iter().skip(snapshot.transitions.len()));
+    let memberships: Vec<_> = std::iter::once(&first).chain(transitions.map(|next| &next.membership)).collect();
+    // Former keys and a fork's abandoned branch have valid certificates too.
+    let is_ambiguous = |header: &Header| {
+        header.height <= node.config.replica.resolved_fork_height
+            || !qledger_sync::is_signed_by_current_keys(header, &memberships)
+    };
+    let local = read_newest_header(node)?.into_iter().chain(tip).max_by_key(|header| header.height);
+    if let Some(header) = local.as_ref().filter(|header| is_ambiguous(header))
+        && starting_point.is_some_and(|start| start.is_empty && header.time_ms < start.time_ms)
+    {
+        tracing::info!(header.height, "deleting the unconfirmed blocks that peers supplied during the state sync");
         let node = Arc::clone(node);
         return tokio::task::spawn_blocking(move || {
             node.archive.iter().try_for_each(|archive| archive.history.clear_catalog())?;
@@ -176,15 +266,27 @@ pub async fn confirm_stored_history(
         })
         .await?;
     }
-    let membership = &snapshot.tip.registry.membership;
-    node.connect_validators(membership);
-    ensure!(
-        tokio::time::timeout(OLD_TIP_TIMEOUT, qledger_sync::confirm_header(&**node, &header, membership)).await.is_ok(),
-        "former validator keys signed block {}, and no third of the current stake confirms it, so the node cannot \
-         exclude that the history in {} conflicts with trusted_header or with its peers'; start with an empty data_dir",
-        header.height,
-        node.config.data_dir.display()
-    );
+    // No local block links a catalog that reaches above them.
+    let archived_heights = node.archive.as_ref().map(|archive| archive.history.list_heights()).unwrap_or_default();
+    let archived = match archived_heights.last().map(|heights| heights.end - 1) {
+        Some(height) if local.as_ref().is_none_or(|local| height > local.height) => {
+            read_archived_header(node, height).await?
+        }
+        _ => None,
+    };
+    let membership = memberships[memberships.len() - 1];
+    for header in local.into_iter().chain(archived).filter(is_ambiguous) {
+        node.connect_validators(membership);
+        let confirmation = qledger_sync::confirm_header(&**node, &header, membership);
+        ensure!(
+            tokio::time::timeout(OLD_TIP_TIMEOUT, confirmation).await.is_ok(),
+            "stored block {} is of former validator keys or at most resolved_fork_height, and no third of the current \
+             stake confirms it, so the node cannot exclude that the history in {} conflicts with trusted_header or \
+             with its peers'; start with an empty data_dir",
+            header.height,
+            node.config.data_dir.display()
+        );
+    }
     Ok(())
 }
 
@@ -215,7 +317,11 @@ async fn reach_header(
     loop {
         match ledger {
             Some(ledger) if ledger.get_height() >= trusted.height => {
-                ensure!(qledger_sync::contains_header(&ledger, header)?, build_mismatch_error(node, trusted));
+                while !qledger_sync::contains_header(&ledger, header)? {
+                    let epoch = ledger.find_missing_transition().ok_or_else(|| build_mismatch_error(node, trusted))?;
+                    tracing::warn!(%trusted, epoch, "fetching a damaged transition to compare the trusted header");
+                    qledger_sync::restore_transitions(peers, &ledger, verifier.clone()).await;
+                }
                 tracing::info!(%trusted, "reached the trusted header");
                 return Ok(ledger);
             }
@@ -274,8 +380,7 @@ pub struct StartingPoint {
 impl StartingPoint {
     pub fn new(node: &Node, ledger: Option<&Ledger>) -> Result<Self> {
         Ok(Self {
-            is_empty: ledger.is_none_or(|ledger| ledger.get_height() == 0)
-                && read_newest_header(node, Height::MAX)?.is_none(),
+            is_empty: ledger.is_none_or(|ledger| ledger.get_height() == 0) && read_newest_header(node)?.is_none(),
             epoch: ledger.map_or(0, |ledger| ledger.get_head().tip.registry.membership.epoch),
             time_ms: read_time_ms(),
         })

@@ -116,7 +116,7 @@ impl Ledger {
         Ok(Some(value))
     }
 
-    /// Stores the last block of a gap, after checking it against its child. The caller verifies the certificate's
+    /// Stores the last block of a gap, after checking it against its neighbours. The caller verifies the certificate's
     /// signatures.
     pub fn insert_block(&self, finalized: &FinalizedBlock) -> Result<()> {
         let (height, archive) = (finalized.block.header.height, self.shared.stores.archive.get());
@@ -152,6 +152,7 @@ impl Ledger {
         }
         let _guard = self.shared.insertion_lock.lock();
         if !stores.blocks.has_block(height) {
+            stores.monitor.escalate_write_error(stores.blocks.check_link(height - 1, &block.header))?;
             self.shared.unexpired_ids.insert_block(height, outputs.get_receipts(), tip.height);
             let encoded_outputs = encode_outputs(&self.get_chain_id(), outputs, &[]);
             // Admission stops while many stored blocks are unindexed. A damaged block may still have its run.

@@ -203,6 +203,8 @@ impl Committer {
             let message = format!("block {} does not extend the stored height {}", header.height, parent.tip.height);
             return Err(StorageError::InvalidInput(message));
         }
+        // Blocks above a gap were not replayed, so this is the first hash that links them.
+        (height..=height + 1).try_for_each(|height| shared.stores.blocks.check_link(height, &header))?;
         let certified = Some(CertifiedHeader { header, certificate: finalized.certificate.clone() });
         let (head, receipts) = (Arc::new(Head { tip, certified }), finalized.outputs.get_receipts());
         let mut applied = Ok(());

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use qledger_storage::{Archive, Ledger, LedgerOptions, Outcome, StorageError};
+use qledger_storage::{Archive, Ledger, LedgerOptions, Outcome, StorageError, StorageEvent};
 use qledger_types::FinalizedBlock;
 
 use crate::support::*;
@@ -55,6 +55,45 @@ fn a_snapshot_keeps_older_history_and_backfill_closes_the_gap() {
         assert_eq!(archive.read_block(height).unwrap().as_ref(), Some(&*block.finalized));
         assert_eq!(archive.read_block_batches(height).unwrap().as_ref(), Some(&block.batches));
     }
+}
+
+/// Two chains that share their first 5 blocks.
+fn build_branches(height: u64) -> [Chain; 2] {
+    [0, 1].map(|time_offset_ms| {
+        let mut chain = Chain::new(5);
+        chain.time_offset_ms = time_offset_ms;
+        (5..height).for_each(|_| chain.append_block(3, 10, Vec::new()));
+        chain
+    })
+}
+
+#[test]
+fn test_bug_894_gap_that_closes_on_another_hash_stops_the_ledger() {
+    let ([abandoned, kept], node) = (build_branches(12), Node::new());
+    let options = node.build_options(&kept);
+    node.commit_blocks(&Ledger::open(options.clone()).unwrap().unwrap(), &abandoned, 1..=10);
+    let ledger = Ledger::open_snapshot(options.clone(), kept.write_snapshot(&options)).unwrap();
+    ledger.insert_block(&kept.get_block(12).finalized).unwrap();
+    let expected = StorageError::HistoryMismatch { height: 10 };
+    assert_eq!(ledger.insert_block(&kept.get_block(11).finalized), Err(expected.clone()));
+    node.wait_for_event(StorageEvent::Failed(expected));
+    assert_eq!(ledger.list_history_gaps(), [11..=11]);
+}
+
+#[test]
+fn test_bug_895_commit_below_a_stored_block_of_another_history_stops_the_ledger() {
+    let ([abandoned, kept], node) = (build_branches(8), Node::new());
+    let options = node.build_options(&kept);
+    let ledger = Ledger::open_snapshot(options.clone(), abandoned.write_snapshot(&options)).unwrap();
+    ledger.insert_block(&abandoned.get_block(8).finalized).unwrap();
+    drop(ledger);
+    node.list_files("checkpoints").iter().for_each(|path| std::fs::remove_file(path).unwrap());
+    let ledger = Ledger::open(options).unwrap().unwrap();
+    node.commit_blocks(&ledger, &kept, 1..=6);
+    let block = kept.get_block(7);
+    ledger.queue_commit(Arc::clone(&block.finalized), Arc::clone(&block.tip)).unwrap();
+    node.wait_for_event(StorageEvent::Failed(StorageError::HistoryMismatch { height: 8 }));
+    assert_eq!(ledger.get_height(), 6);
 }
 
 #[test]

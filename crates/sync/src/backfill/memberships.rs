@@ -22,7 +22,7 @@ impl<T: Transport> Backfill<T> {
         }
     }
 
-    async fn fill_transitions(&self) -> Result<usize, StorageError> {
+    pub(super) async fn fill_transitions(&self) -> Result<usize, StorageError> {
         let load_previous = |ledger: &Ledger| match ledger.find_missing_transition() {
             Some(epoch) => read_membership(ledger, epoch - 1),
             None => Ok(None),
