@@ -50,5 +50,6 @@ def test_bug_895_node_stops_at_an_archived_false_history(true_height, lost_direc
         assert poll_until(lambda: cluster.processes[OBSERVER].poll() is not None, 60)
         assert expected_message in cluster.read_log(OBSERVER)
         if true_height <= 256:
+            cluster.kill_processes(OBSERVER)
             cluster.start_nodes(OBSERVER)
             wait_for_value(lambda: "`history-mismatch` records an earlier error" in cluster.read_log(OBSERVER))
