@@ -14,6 +14,6 @@ a needed validator that alone holds a block would halt the chain. Neither was bu
 
 **Cost.** Two lookups in memory for each commit (not measured). An honest backup whose newest block is at most `resolved_fork_height` is refused if the validators have pruned that block.
 
-**Limits.** Until its state sync, such a node stays on the abandoned branch. A gap that closes on an archived block is not compared with it, so that backfill never waits for the store.
+**Limits.** Such a node refuses reads while it is behind, but can answer from the abandoned branch while the kept one is still shorter than its backup. A gap that closes on an archived block is not compared with it, so that backfill never waits for the store.
 
 **Tests.** `test_bug_894_*` in `crates/storage/tests/ledger/history.rs` and `testing/regressions`.
