@@ -66,6 +66,13 @@ impl Node {
         self.get_status().context("the node is still loading or fetching its state")
     }
 
+    /// Whether it has a session with no validator, and is not the only one.
+    pub fn is_isolated(&self) -> bool {
+        let validator_count =
+            self.get_status().map_or(self.genesis.validators.len(), |status| status.membership.list_active().count());
+        validator_count > 1 && !self.network.get_peers().iter().any(|peer| peer.is_validator)
+    }
+
     pub fn report_failure(&self, error: &anyhow::Error) {
         self.failure.send_modify(|failure| {
             failure.get_or_insert_with(|| format!("{error:#}"));

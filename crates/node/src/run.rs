@@ -169,6 +169,8 @@ pub(crate) fn start_node(config: Config, interceptor: Arc<dyn Interceptor>) -> R
         failure: watch::Sender::new(None),
     });
     if let Some(signer) = &node.remote_signer {
+        let weak_node = Arc::downgrade(&node);
+        signer.set_isolation_check(move || weak_node.upgrade().is_some_and(|node| node.is_isolated()));
         // N3: the peers would refuse the standby that holds the signer.
         let node = Arc::downgrade(&node);
         signer.set_loss_handler(move || {

@@ -14,7 +14,7 @@ use qledger_signer::{Request, Response};
 use qledger_types::{Hash, KeyError, PublicKey, Signature, SigningKey};
 use serde::{Deserialize, Serialize};
 
-use super::wire::{BUSY_REASON, Hello, Purpose, SignatureReply, WIRE_VERSION, read_frame, write_frame};
+use super::wire::{BUSY_REASON, Hello, KeyRequest, Purpose, SignatureReply, WIRE_VERSION, read_frame, write_frame};
 use crate::key_file::open_tested_key;
 
 /// Also the delay between two attempts to connect.
@@ -47,6 +47,7 @@ pub struct RemoteSigner {
     /// The socket of `consensus_stream`, whose lock is held during a request.
     consensus_socket: Mutex<Option<TcpStream>>,
     key_stream: Mutex<Option<BlockingClientStream>>,
+    isolation_check: OnceLock<Box<dyn Fn() -> bool + Send + Sync>>,
     loss_handler: OnceLock<Box<dyn Fn() + Send + Sync>>,
     is_busy: AtomicBool,
 }
@@ -61,6 +62,7 @@ impl RemoteSigner {
             consensus_stream: Mutex::default(),
             consensus_socket: Mutex::default(),
             key_stream: Mutex::default(),
+            isolation_check: OnceLock::new(),
             loss_handler: OnceLock::new(),
             is_busy: AtomicBool::new(false),
         })
@@ -80,6 +82,11 @@ impl RemoteSigner {
         let weak_signer = Arc::downgrade(&signer);
         std::thread::Builder::new().name("signer-key".into()).spawn(move || maintain_key_stream(&weak_signer))?;
         Ok(signer)
+    }
+
+    /// While `is_isolated` holds, the signer may serve another node instead.
+    pub(crate) fn set_isolation_check(&self, is_isolated: impl Fn() -> bool + Send + Sync + 'static) {
+        self.isolation_check.get_or_init(|| Box::new(is_isolated));
     }
 
     /// `handler` is called repeatedly while the signer serves another node, or may do so.
@@ -126,7 +133,10 @@ impl RemoteSigner {
     }
 
     fn send_heartbeat(&self) -> Result<()> {
-        if exchange_frames::<SignatureReply>(&mut self.key_stream.lock(), &None::<Vec<u8>>).is_err() {
+        let is_isolated = self.isolation_check.get().is_some_and(|is_isolated| is_isolated());
+        if exchange_frames::<SignatureReply>(&mut self.key_stream.lock(), &KeyRequest::Heartbeat { is_isolated })
+            .is_err()
+        {
             let stream = self.open_stream(Purpose::Key, KEY_TIMEOUT)?;
             *self.key_stream.lock() = Some(stream);
             tracing::info!(address = self.config.address, "connected to the signer");
@@ -141,7 +151,7 @@ impl SigningKey for RemoteSigner {
     }
 
     fn sign_message(&self, message: &[u8]) -> Result<Signature, KeyError> {
-        let reply = exchange_frames::<SignatureReply>(&mut self.key_stream.lock(), &Some(message));
+        let reply = exchange_frames::<SignatureReply>(&mut self.key_stream.lock(), &KeyRequest::Sign(message.into()));
         let signature = reply.and_then(|reply| reply.context("the reply is empty")?.map_err(anyhow::Error::msg));
         signature.map_err(|error| KeyError(format!("the signer at {} did not sign: {error:#}", self.config.address)))
     }

@@ -15,7 +15,8 @@ use qledger_types::{ChainVerifier, Genesis, Hash, PublicKey, Signature, SigningK
 
 use super::local::LocalSigner;
 use super::wire::{
-    BUSY_REASON, Hello, Purpose, SignatureReply, WIRE_VERSION, is_batch_or_handshake, read_frame, write_frame,
+    BUSY_REASON, Hello, KeyRequest, Purpose, SignatureReply, WIRE_VERSION, is_batch_or_handshake, read_frame,
+    write_frame,
 };
 
 /// A further connection closes the oldest, so that idle sockets cannot lock the node out.
@@ -23,6 +24,8 @@ const MAX_PENDING_HANDSHAKES: usize = 32;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Another node may replace one that has sent nothing, not even a heartbeat, for this long.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
+/// The same for one that has reached no validator. It covers several attempts to dial each.
+const ISOLATION_TIMEOUT: Duration = Duration::from_secs(10);
 /// `accept` fails at once, and again, while the process is out of file descriptors.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
@@ -39,6 +42,8 @@ pub struct ServerOptions {
 struct Client {
     incarnation: u64,
     last_frame_time: Instant,
+    /// When it was admitted, or last reported a session with a validator.
+    last_contact_time: Instant,
     /// By [`Purpose`].
     sockets: [Weak<TcpStream>; 2],
 }
@@ -71,7 +76,12 @@ impl SignerServer {
             key,
             client_keys,
             signer: Mutex::new(signer),
-            client: Mutex::new(Client { incarnation: 0, last_frame_time: Instant::now(), sockets: Default::default() }),
+            client: Mutex::new(Client {
+                incarnation: 0,
+                last_frame_time: Instant::now(),
+                last_contact_time: Instant::now(),
+                sockets: Default::default(),
+            }),
         }))
     }
 
@@ -137,8 +147,14 @@ impl SignerServer {
                     write_frame(&mut stream, &response)?;
                 }
                 Purpose::Key => {
-                    let message: Option<Vec<u8>> = read_frame(&mut stream)?;
-                    let reply: SignatureReply = message.map(|message| self.sign_message(&message));
+                    let reply: SignatureReply = match read_frame(&mut stream)? {
+                        KeyRequest::Sign(message) => Some(self.sign_message(&message)),
+                        KeyRequest::Heartbeat { is_isolated: true } => None,
+                        KeyRequest::Heartbeat { is_isolated: false } => {
+                            self.client.lock().last_contact_time = Instant::now();
+                            None
+                        }
+                    };
                     write_frame(&mut stream, &reply)?;
                 }
             }
@@ -154,9 +170,10 @@ impl SignerServer {
         let mut client = self.client.lock();
         if client.incarnation != hello.incarnation {
             let is_connected = client.sockets.iter().any(|socket| socket.strong_count() > 0);
-            ensure!(!is_connected || client.last_frame_time.elapsed() > SILENCE_TIMEOUT, BUSY_REASON);
+            let is_silent = client.last_frame_time.elapsed() > SILENCE_TIMEOUT;
+            ensure!(!is_connected || is_silent || client.last_contact_time.elapsed() > ISOLATION_TIMEOUT, BUSY_REASON);
             client.sockets.iter().for_each(close_socket);
-            client.incarnation = hello.incarnation;
+            (client.incarnation, client.last_contact_time) = (hello.incarnation, Instant::now());
             tracing::info!(address = %socket.peer_addr()?, %client_key, "a node connected");
         }
         client.last_frame_time = Instant::now();

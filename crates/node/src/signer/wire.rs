@@ -17,8 +17,17 @@ const MAX_FRAME_BYTES: u32 = 8 << 20;
 pub(super) enum Purpose {
     /// A [`qledger_signer::Request`] gets a [`qledger_signer::Response`].
     Consensus,
-    /// An `Option<Vec<u8>>` gets a [`SignatureReply`]. `None` is a heartbeat.
+    /// A [`KeyRequest`] gets a [`SignatureReply`], which is `None` for a heartbeat.
     Key,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) enum KeyRequest {
+    /// `is_isolated` means that the node has a session with none of the other validators.
+    Heartbeat {
+        is_isolated: bool,
+    },
+    Sign(Vec<u8>),
 }
 
 pub(super) type SignatureReply = Option<Result<qledger_types::Signature, String>>;

@@ -1,0 +1,19 @@
+# Bug 910: a standby that reaches no validator keeps the signer
+
+A model tester found it in a random fault run. It is also in 04284e4. The primary restarted, and an isolated standby took the signer.
+The primary was then refused as busy, and the chain halted until the standby was stopped.
+
+**Cause.** The signer served a node for as long as it sent heartbeats.
+
+**Fix.** A heartbeat says whether the node has a session with a validator. After 10 s without one, another node may replace it, exactly as after silence.
+
+| Option | Result |
+|---|---|
+| The node releases the signer by itself | Interrupts a node that has no standby |
+| Count a node as isolated below a third of the stake | Moves the signer back and forth during other validators' outage, and a swap does not follow it (bug 861) |
+
+**Test.** `testing/regressions/test_bug_910_*`.
+
+**Cost.** While two nodes of one signer both reach no validator, they alternate every 10 s. The unreleased signer protocol changed.
+
+**Limits.** A node that reaches some validator but cannot vote keeps the signer. During the 10 s, the standby's status may blame its signer's record.
