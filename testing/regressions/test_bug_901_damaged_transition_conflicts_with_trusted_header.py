@@ -11,7 +11,8 @@ def test_bug_901_damaged_transition_is_no_conflict():
     with Cluster(interval_ms=50) as cluster:
         cluster.configure_nodes({"storage.checkpoint_interval": 1, "storage.retain_heights": 64}, NODE)
         cluster.start_network()
-        cluster.record_change(f"membership propose stake {NODE} {int(cluster.genesis['validators'][NODE]['stake']) + 1}")
+        stake = int(cluster.genesis["validators"][NODE]["stake"])
+        cluster.record_change(f"membership propose stake {NODE} {stake + 1}")
         cluster.wait_for_blocks(0, 5)
         header = cluster.run_command("header")
         cluster.wait_for_pruning(int(header.partition(":")[0]), NODE)
