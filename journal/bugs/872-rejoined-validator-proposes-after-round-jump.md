@@ -8,4 +8,4 @@ A model tester of the fix of bug 416 found it. The validator was convicted when 
 
 **Test.** `test_bug_872_*` in `crates/replica/tests/protocol/operator_commands.rs`.
 
-**Cost.** A validator that restarts within two heights of losing its record, or of the genesis, declines its turns there although it used no permit.
+**Cost.** A validator that restarts within two heights of losing its record, or of the genesis, declines its turns there although it used no permit. The fix of bug 919 removes that.

@@ -7,5 +7,17 @@ The simulator found it in seed 100,034,017 with the fix of bug 893. It has not b
 **Cause.** After a restart within two heights of the genesis or of a rejoin, a validator declines its turns until a rotation has had no block with a supermajority's prevotes (C20).
 The Byzantine proposer obtains those once per rotation.
 
-**State.** Open, without a scripted test. Ignoring dispute certificates would let a rejoined validator sign a second proposal during a real dispute (bug 416).
-A signing record that shows whether a permit was used would limit it to real rejoins.
+**Fix.** The signing record has the height at which a recovery needed a permit, and only that makes a restarted validator decline. Records of earlier releases keep the assumption of bug 872.
+
+| Option, by argument | Why it was not taken |
+|---|---|
+| Rely on the permit that the node stores | A standby with the same signer lacks it, once the peers have restarted |
+| Ignore dispute certificates, or those of proposers with under a third of the stake | A rejoined validator would sign a second proposal during a real dispute (bug 416) |
+| Ignore a certificate whose missing voters could complete a quorum | The same, if a voter is slow |
+
+**Open.** The halt remains if every correct validator did need a permit. Those count toward the Byzantine third at the height of their rejoin (C20).
+A validator sees the same messages as in a real dispute with a slow voter, in which `test_bug_416_rejoined_validator_proposes_only_if_no_other_does` forbids a proposal.
+
+**Test.** `test_bug_919_*` in `crates/replica/tests/protocol/operator_commands.rs`: one was seen to fail without the fix, and one is the expected failure.
+
+**Cost.** At most 9 bytes in the signing record (counted).

@@ -12,6 +12,8 @@ Model testers listed these from reading 04284e4. Each was compared with the curr
 | A rotation to a new signer directory abstains | Bug 406 lets that node complete its record as an observer first. Without that step it cannot differ from a lost disk |
 | A slow cross-check that Q3 needs never finishes a large block | Bug 802 |
 | A rotation or removal drops the lane's backlog | Bugs 420 and 857 |
+| A second double proposal after `unjail` is not recorded | Refuted by a model tester on 04284e4, in 1 run: all four nodes recorded three of three offences |
+| A removal across `max_direct_voters` halts the chain | Refuted by a model tester on 04284e4, in 1 run with 7 validators: 6,000 of 6,000 transfers settled |
 | Double proposals with collectors | The `collectors` and `relayed` cases of `split-equivocation` |
 | The sweep of stale lanes clears a recent backlog, because blocks ignore their interval | Bug 421 |
 | A sustained backlog across that sweep | By reading: a holder fetches the lane again, and the owner takes its batches as intake. Only a lane whose owner is down, and whose oldest batch has waited a whole window, needs resends |

@@ -268,6 +268,7 @@ impl ReplicaSession {
                     None => tracing::warn!(%batch, "cannot resubmit from a missing batch; its senders must retry"),
                 }
             }
+            Effect::ResubmitBatches(batches) => self.resubmit_batches(&batches)?,
             Effect::DropBatches { batches, resubmit } => self.drop_batches(&batches, resubmit)?,
             Effect::StartExecutor { executor, name } => self.start_executor(executor, name),
             Effect::StopExecutor(executor) => drop(self.workers.remove(&executor)),
@@ -319,15 +320,20 @@ impl ReplicaSession {
     }
 
     /// Reads the disk on the replica thread, which keeps the order of effects. Only the own lane resubmits (C26, C31).
+    fn resubmit_batches(&self, hashes: &[Hash]) -> Result<()> {
+        let send_event = self.build_event_sender();
+        for hash in hashes {
+            match self.ledger.load_batch(hash)? {
+                Some(batch) => send_event(Event::Intake(batch.get_transactions().into())),
+                None => tracing::warn!(%hash, "cannot resubmit a missing batch; its senders must retry"),
+            }
+        }
+        Ok(())
+    }
+
     fn drop_batches(&mut self, hashes: &[Hash], resubmit: bool) -> Result<()> {
         if resubmit {
-            let send_event = self.build_event_sender();
-            for hash in hashes {
-                match self.ledger.load_batch(hash)? {
-                    Some(batch) => send_event(Event::Intake(batch.get_transactions().into())),
-                    None => tracing::warn!(%hash, "cannot resubmit a missing batch; its senders must retry"),
-                }
-            }
+            self.resubmit_batches(hashes)?;
         }
         self.ledger.drop_batches(hashes);
         Ok(())

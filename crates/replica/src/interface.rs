@@ -295,6 +295,8 @@ pub enum Effect {
         batch: Hash,
         range: std::ops::Range<usize>,
     },
+    /// Feed these batches' transactions back as `Intake`, and keep the batches: a finalized block may include them.
+    ResubmitBatches(Vec<Hash>),
     /// Deletes these batches, which may be stored again later (C31). If `resubmit`, first feed their transactions
     /// back as `Intake`, which blocks to read them.
     DropBatches {

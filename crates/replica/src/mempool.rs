@@ -454,8 +454,8 @@ impl Mempool {
         let resubmit = context.get_key(lane) == context.public_key
             || (has_key_changed
                 && self.takeovers.clear_lane(context, lane, orphans.cleared_branch, &mut orphans.certain));
-        if resubmit {
-            orphans.certain.append(&mut orphans.possible);
+        if resubmit && !orphans.possible.is_empty() {
+            outbox.push_effect(Effect::ResubmitBatches(orphans.possible));
         }
         outbox.push_effect(Effect::DropBatches { batches: orphans.certain, resubmit });
     }

@@ -8,7 +8,7 @@ mod relay;
 use std::collections::BTreeMap;
 
 use qledger_quorum::is_supermajority;
-use qledger_signer::{RecoveryProof, Request, State, Status, is_recovery_ready};
+use qledger_signer::{RecoveryProof, Request, State, Status, is_recovery_ready, requires_permit};
 use qledger_types::{
     Hash, Height, Membership, Message, Phase, PublicKey, RecoveryAnswer, RecoveryStatement, Rejoin, Round, Signed,
     SignerRecord, ValidBlock, Vote,
@@ -253,15 +253,9 @@ impl Recovery {
         self.permitted_height = self.permitted_height.max(Some(height));
     }
 
-    /// The record does not show whether its last recovery from an incomplete state needed a permit, so it is assumed.
-    /// Only such a recovery sets both heights this close together (G9, G10).
+    /// The signer may have rejoined through another node, so that this one has not stored the permit.
     pub fn inspect_record(&mut self, record: &SignerRecord) {
-        if let Some(height) = record.skip_first_round_through.checked_sub(1)
-            && record.is_complete
-            && height <= record.abstain_through.saturating_add(1)
-        {
-            self.restore_permitted_height(height);
-        }
+        self.permitted_height = self.permitted_height.max(record.permitted_height);
     }
 
     /// The permit, if the signer may be signing slots of its heights a second time.
@@ -339,10 +333,7 @@ impl Recovery {
             self.attempt.wait_end_ms = Some(outbox.timers.start_timer(Timer::RecoveryWait, REMAINING_ANSWER_WAIT_MS));
             return None;
         }
-        let own = membership.find_by_key(&context.public_key);
-        if !status.has_complete_record
-            && !is_recovery_ready(&status, membership, own, &RecoveryProof { permit: None, ..proof.clone() })
-        {
+        if requires_permit(&status, membership, membership.find_by_key(&context.public_key), &proof) {
             self.restore_permitted_height(status.height);
         }
         Some(Request::Recover(Box::new(proof)))

@@ -13,5 +13,5 @@ mod signer;
 
 pub use host::call_with_memberships;
 pub use protocol::{Output, Refusal, Request, Response, State, Status};
-pub use recovery::{RecoveryProof, is_recovery_ready};
+pub use recovery::{RecoveryProof, is_recovery_ready, requires_permit};
 pub use signer::{Signer, has_abandoned_votes};

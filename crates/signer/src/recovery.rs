@@ -34,6 +34,17 @@ pub fn is_recovery_ready(
     }
 }
 
+/// G9: whether `proof`, which must be sufficient, ends the recovery of an incomplete record only because of its permit.
+pub fn requires_permit(
+    status: &Status,
+    membership: &Membership,
+    own: Option<ValidatorId>,
+    proof: &RecoveryProof,
+) -> bool {
+    let responders = Responders { has_permit: false, ..Responders::new(status, membership, own, proof) };
+    !status.has_complete_record && !responders.can_end_recovery()
+}
+
 /// The other validators whose statements count.
 pub(crate) struct Responders<'a> {
     status: &'a Status,

@@ -9,7 +9,7 @@ use qledger_types::{
     ValidBlock, ValidatorId, Value, Vote,
 };
 
-use crate::recovery::Responders;
+use crate::recovery::{Responders, requires_permit};
 use crate::{Output, RecoveryProof, Refusal, Request, Response, State, Status};
 
 /// What this process has signed in the record's `used_slot`. It is not stored, so a restart closes that slot.
@@ -404,6 +404,9 @@ impl Signer {
         match status.state {
             State::Active => return Ok(()),
             State::Recovering if responders.can_end_recovery() => {
+                if requires_permit(&status, &membership, own, proof) {
+                    self.record.permitted_height = self.record.permitted_height.max(Some(status.height));
+                }
                 self.end_recovery(responders.find_highest_height(), status.round.max(valid_round.unwrap_or(0)));
             }
             State::Abstaining if responders.can_end_abstention() => {

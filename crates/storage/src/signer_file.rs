@@ -110,6 +110,15 @@ impl SignerFile {
     }
 }
 
+/// Versions 2 and 3 do not show whether the recovery of an incomplete record needed a permit, so it is assumed.
+/// Only such a recovery sets both heights this close together (G9, G10).
+fn infer_permitted_height(record: SignerRecord) -> SignerRecord {
+    let recovery_height = record.skip_first_round_through.checked_sub(1);
+    let permitted_height =
+        recovery_height.filter(|height| record.is_complete && *height <= record.abstain_through.saturating_add(1));
+    SignerRecord { permitted_height, ..record }
+}
+
 /// Returns `None` for a damaged record. A version 1 record has no identity.
 fn decode_record(directory: &DataDirectory, bytes: &[u8]) -> Result<Option<(Option<FileIdentity>, SignerRecord)>> {
     let Some(mut content) = bytes.strip_prefix(&VERSION_MARKER) else {
@@ -119,10 +128,14 @@ fn decode_record(directory: &DataDirectory, bytes: &[u8]) -> Result<Option<(Opti
         |bytes: &[u8]| borsh::from_slice(bytes).ok().map(|(identity, record)| (Some(identity), record));
     match u32::deserialize(&mut content) {
         Ok(RECORD_VERSION) => Ok(decode_current(content)),
-        // It ends before `abandoned_slots`.
-        Ok(3) => Ok(decode_current(&[content, &encode(&SignerRecord::default().abandoned_slots)].concat())),
+        Ok(3) => {
+            let SignerRecord { abandoned_slots, permitted_height, .. } = SignerRecord::default();
+            let stored = decode_current(&[content, &encode(&(abandoned_slots, permitted_height))].concat());
+            Ok(stored.map(|(identity, record)| (identity, infer_permitted_height(record))))
+        }
         Ok(2) => {
-            Ok(FileIdentity::deserialize(&mut content).ok().map(Some).zip(SignerRecord::decode_version_2(content).ok()))
+            let identity = FileIdentity::deserialize(&mut content).ok().map(Some);
+            Ok(identity.zip(SignerRecord::decode_version_2(content).ok().map(infer_permitted_height)))
         }
         Ok(version) => Err(StorageError::Format {
             path: directory.get_path().into(),
@@ -150,12 +163,25 @@ mod tests {
     }
 
     #[test]
+    fn version_3_record_assumes_that_its_rejoin_needed_a_permit() {
+        let root = tempfile::tempdir().unwrap();
+        let directory = DataDirectory::open(root.path(), Hash::ZERO).unwrap();
+        let (identity, absent) = (FileIdentity { inode: 1, birth_time_ns: None, max_change_time_ns: 2 }, None::<()>);
+        let fields = (absent, 0_u64, absent, (7_u64, 2_u32), absent, true, 6_u64, 8_u64, absent);
+        let (_, record) =
+            decode_record(&directory, &encode(&(VERSION_MARKER, 3_u32, identity, fields))).unwrap().unwrap();
+        assert_eq!(record.permitted_height, Some(7));
+    }
+
+    #[test]
     fn version_2_record_closes_the_slot_of_its_early_proposal() {
         let root = tempfile::tempdir().unwrap();
         let directory = DataDirectory::open(root.path(), Hash::ZERO).unwrap();
         let identity = FileIdentity { inode: 1, birth_time_ns: None, max_change_time_ns: 2 };
         let proposal = Proposal { height: 8, round: 0, proposer: 0, block_hash: Hash::ZERO };
-        for (early_proposal, skip_first_round_through) in [(None, 5), (Some(proposal), 8)] {
+        for (early_proposal, skip_first_round_through, permitted_height) in
+            [(None, 5, Some(4)), (Some(proposal), 8, None)]
+        {
             let absent = None::<()>;
             let fields = (absent, 3_u64, absent, (7_u64, 2_u32), early_proposal, absent, true, 4_u64, 5_u64, absent);
             let bytes = encode(&(VERSION_MARKER, 2_u32, identity, fields));
@@ -166,6 +192,7 @@ mod tests {
                 is_complete: true,
                 abstain_through: 4,
                 skip_first_round_through,
+                permitted_height,
                 ..SignerRecord::default()
             };
             assert_eq!((decoded_identity.map(|identity| identity.inode), record), (Some(1), expected));

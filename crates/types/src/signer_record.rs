@@ -32,6 +32,8 @@ pub struct SignerRecord {
     pub declaration: Option<Signed<Declaration>>,
     /// Later heights at which the key has signed on an abandoned branch, each with the last round that stays closed.
     pub abandoned_slots: Vec<(Height, Round)>,
+    /// The latest height at which only an operator's permit ended the recovery of an incomplete record.
+    pub permitted_height: Option<Height>,
 }
 
 impl SignerRecord {
@@ -47,6 +49,7 @@ impl SignerRecord {
                     .max(parent.header.height),
                 declaration: self.declaration.take(),
                 abandoned_slots: self.abandoned_slots.iter().copied().filter(|slot| slot.0 > height).collect(),
+                permitted_height: self.permitted_height,
                 ..Self::default()
             };
         }
@@ -74,6 +77,7 @@ impl SignerRecord {
             skip_first_round_through: proposed_height.max(skipped_height),
             declaration,
             abandoned_slots: Vec::new(),
+            permitted_height: None,
         })
     }
 }

@@ -105,6 +105,7 @@ impl World {
                 let transactions = self.load_batches(node, &[batch])?[0].get_transactions()[range].into();
                 self.schedule_event(node, 1, Event::Resubmitted(transactions));
             }
+            Effect::ResubmitBatches(batches) => self.resubmit_batches(node, &batches)?,
             Effect::DropBatches { batches, resubmit } => self.drop_batches(node, &batches, resubmit)?,
             Effect::StartExecutor { executor, .. } => self.start_executor(node, executor),
             Effect::StopExecutor(executor) => _ = self.nodes[node].get_process().executors.remove(&executor),
@@ -160,15 +161,28 @@ impl World {
         hashes.iter().map(load_batch).collect()
     }
 
-    fn drop_batches(&mut self, node: NodeIndex, hashes: &[Hash], resubmit: bool) -> Checked {
-        let counter = if resubmit { Counter::BatchesResubmitted } else { Counter::BatchesDropped };
-        self.coverage.add_count(counter, hashes.len() as u64);
+    fn resubmit_batches(&mut self, node: NodeIndex, hashes: &[Hash]) -> Checked {
+        self.coverage.add_count(Counter::BatchesResubmitted, hashes.len() as u64);
         for (hash, batch) in hashes.iter().zip(self.load_batches(node, hashes)?) {
-            if !resubmit {
-                require!(!self.checker.is_batch_finalized(hash), "P2: node {node} dropped finalized batch {hash:?}");
-            } else if !self.nodes[node].disk.is_batch_damaged(hash) {
+            if !self.nodes[node].disk.is_batch_damaged(hash) {
                 self.schedule_event(node, 1, Event::Intake(batch.get_transactions().into()));
             }
+        }
+        Ok(())
+    }
+
+    fn drop_batches(&mut self, node: NodeIndex, hashes: &[Hash], resubmit: bool) -> Checked {
+        if resubmit {
+            self.resubmit_batches(node, hashes)?;
+        } else {
+            let batch_count = self.load_batches(node, hashes)?.len();
+            self.coverage.add_count(Counter::BatchesDropped, batch_count as u64);
+        }
+        for hash in hashes {
+            require!(
+                resubmit || !self.checker.is_batch_finalized(hash),
+                "P2: node {node} dropped finalized batch {hash:?}"
+            );
             self.nodes[node].disk.drop_batch(hash);
         }
         Ok(())

@@ -173,7 +173,6 @@ fn test_bug_913_fetch_keeps_the_headers_of_partial_replies() {
 
 /// The owner holds only the first of three batches, so it cannot tell that the block includes that one.
 #[test]
-#[should_panic(expected = "known issue 918")]
 fn test_bug_918_owner_keeps_a_batch_that_a_block_may_include() {
     let lane = build_lane();
     let options = Options { batches: vec![lane[0].get_header().content], ..Options::default() };
@@ -181,5 +180,10 @@ fn test_bug_918_owner_keeps_a_batch_that_a_block_may_include() {
     let cut = vec![qledger_types::LaneCut { lane: OWNER, tip: get_tip(&lane[2]) }];
     let body = qledger_types::Body { cut, ..Default::default() };
     fixture.fetch_block(crate::fixture::build_block(&fixture.tip, 0, fixture.now.unix_ms, body));
-    assert!(take_resubmitted(&mut fixture).is_empty(), "known issue 918");
+    let resubmitted = fixture.take_effects(|effect| match effect {
+        Effect::DropBatches { batches, .. } if !batches.is_empty() => panic!("the owner dropped {batches:?}"),
+        Effect::ResubmitBatches(batches) => Some(batches),
+        _ => None,
+    });
+    assert_eq!(resubmitted.concat(), [lane[0].compute_hash()]);
 }

@@ -297,3 +297,43 @@ fn test_bug_872_rejoined_validator_declines_its_turns_after_a_restart() {
     [1, 2, 3].into_iter().for_each(|id| fixture.deliver_answer(id, build_answer(0, 0)));
     assert_eq!(list_proposed_rounds(&mut fixture, 10..=19), [19]);
 }
+
+/// Validator 1 sends its blocks only to validator 0, which gives it a dispute certificate in each rotation.
+fn list_proposed_rounds_in_dispute(fixture: &mut Fixture) -> Vec<u32> {
+    let mut proposed_rounds = Vec::new();
+    for round in 5..=15 {
+        if !list_proposed_rounds(fixture, round..=round).is_empty() {
+            proposed_rounds.push(round);
+        }
+        if round % 4 == 0 {
+            let block = build_empty_block(&fixture.tip, round, fixture.now.unix_ms);
+            fixture.deliver_proposal(&block);
+            fixture.deliver_failed_prevote(1, &block);
+        }
+    }
+    proposed_rounds
+}
+
+#[test]
+fn test_bug_919_restarted_validator_proposes_if_its_recovery_needed_no_permit() {
+    for has_unused_permit in [false, true] {
+        let mut fixture = Fixture::boot_validator(0, Options { record: Default::default(), ..Options::default() });
+        if has_unused_permit {
+            fixture.deliver_event(Event::Rejoin(sign_rejoin(0, 0, 1)));
+        }
+        [1, 2, 3].into_iter().for_each(|id| fixture.deliver_answer(id, build_answer(0, 0)));
+        fixture.enter_round(4);
+        [1, 2, 3].into_iter().for_each(|id| fixture.deliver_answer(id, build_answer(0, 4)));
+        assert!(!fixture.get_status().is_abstaining);
+
+        let mut fixture = Fixture::boot_validator(0, Options { record: fixture.record, ..Options::default() });
+        [1, 2, 3].into_iter().for_each(|id| fixture.deliver_answer(id, build_answer(0, 4)));
+        assert_eq!(list_proposed_rounds_in_dispute(&mut fixture), [7, 11, 15]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue 919")]
+fn test_bug_919_validator_that_needed_a_permit_proposes_beside_a_faulty_proposer() {
+    assert!(!list_proposed_rounds_in_dispute(&mut rejoin_with_permit()).is_empty(), "known issue 919");
+}
