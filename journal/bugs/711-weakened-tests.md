@@ -36,9 +36,9 @@ These checks were too wide or missing:
 | The history checker ignored a command's `view` | It is compared with the chain, also beside a nested cancel. 507 views of two real runs passed |
 | `sdk_gateways.py` accepted any share of unknown outcomes | At most a tenth of the payments. One run had none in 2,747 |
 | The refusal's text at the peer limit | `the_refusal_at_the_peer_limit_names_the_setting` |
+| `bench` added a failed group's legs to the next group's first leg | Receipts do not mark a group's start, so it reads such a block's bodies, which the receipts' ids commit to. If no node supplies them, it still gives that leg the larger sum. One more download for each such block (counted). `test_bug_711_*` in `balances.rs` and `testing/regressions` |
+| The repetition in `lost-batches` had never run | In a build whose first attempt started no quorum, `lost-log` repeated its injection twice, and passed (one run) |
 
-**Still open.**
-
-- `bench` adds a failed group's legs to a leg that directly follows them in their block, because receipts do not mark a group's end.
-- The repetition in `lost-batches` has not been seen to run.
-- An executor's limit per hash is the specification's 44 bytes, and was once 40. All four passed one run with 40.
+**Not restored.** An executor's limit per hash stays at the specification's 44 bytes. It was once 40, which the executors miss.
+In three runs, a hash added 32 to 39 bytes in the replay window, and 38 to 47 in the payment window, fixed memory included (measured).
+All passed with 40, but only through the allowance of 32 MiB, which is 8 bytes per hash. The worst run had 1.3 bytes left, and that executor varied by 3.3.

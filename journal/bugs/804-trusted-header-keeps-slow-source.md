@@ -1,17 +1,8 @@
 # Bug 804: A node with `trusted_header` fetches every block from one slow peer, and shows no progress or cause
 
-**Open.** A model tester found it on 04284e4.
+A model tester found it on 04284e4.
 
 **How it showed.** A validator that was stopped for 600 blocks restarts with a trusted header. Its first peer has a round trip of 0.6 s, and a fast one connects 12 s later. A minute after that it was still `syncing`, with height 0 and no `problem` (3 of 3 runs). One run caught up after 84 s, against 3 s without the header (measured).
-
-**Cause.** `advance_ledger` (crates/node/src/state_sync/trust.rs) calls `commit_blocks` (crates/sync/src/trusted_peers.rs) for the first peer. That fetches four blocks per round trip, changes the peer only after a failure, and looks for no newer checkpoint. No replica runs, so the status has no height.
-
-**Suggested fix.** Spread and hedge the requests over all peers that supplied the header, and name a slow one. Report the ledger's height and the trusted height.
-
-**Test.** `testing/regressions/test_bug_804_trusted_header_keeps_slow_source.py`, an expected failure.
-# Bug 804
-
-Found in 04284e4 by a model tester. A node with `trusted_header` fetched every block from one slow peer.
 
 **Cause.** It changed the peer only after a failure.
 

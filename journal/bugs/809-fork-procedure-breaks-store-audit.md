@@ -1,19 +1,8 @@
 # Bug 809: After the runbook's fork procedure, `audit` of the archive store fails on the kept history
 
-**Open.** A model tester found it on 04284e4.
+A model tester found it on 04284e4.
 
 **How it showed.** Four validators share a store, and upload both branches of a fork. After the runbook's procedure keeps the longer one, the audit of a data directory passes, and that of the store fails, also with a trusted header (3 of 3 runs). After pruning, the store is the only source of those heights.
-
-**Cause.** `ArchiveListing::read_block` (crates/archive/src/listing.rs) takes the first pack that decodes, so it alternates between the branches.
-
-**Elsewhere** (not run). `download_checkpoint`, `find_last_height` and the widest catalog can also select the abandoned branch. One node's own store gets both branches if its data directory was emptied.
-
-**Suggested fix.** Select packs and checkpoints by the hash chain that leads to the trusted header, and try a height's other copies before failing. Say in the runbook what happens to a store.
-
-**Test.** `testing/regressions/test_bug_809_fork_procedure_breaks_store_audit.py`, an expected failure.
-# Bug 809
-
-Found in 04284e4 by a model tester. After the fork procedure, the audit of a store failed on the kept history.
 
 **Cause.** It took the first intact pack of each height, from either branch.
 

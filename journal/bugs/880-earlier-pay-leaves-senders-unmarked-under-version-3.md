@@ -9,3 +9,5 @@ A model tester found it in the fix of bug 833. An extract's edited row was paid 
 **Test.** `test_bug_880_*` in the file of bug 833. It fails on 8074141.
 
 **Cost.** As for bug 833.
+
+**Open.** Since the fix of [bug 903](903-pay-fails-on-pruned-upgraded-chain.md), a batch whose bound is under rule version 3 is not searched. An earlier release that evades the refusal can begin one. That case of the test is an expected failure.

@@ -1,6 +1,6 @@
 # Tests changed since 04284e4
 
-Three model testers, who wrote none of these changes, compared each changed test with its earlier form.
+Four model testers, who wrote none of these changes, compared each changed test with its earlier form.
 
 The first read every diff hunk that removes a line in a test, fixture, checker, scenario or inline `mod tests`, and each commit's changes of testing/regressions.
 Pure additions were not judged. Format: file | test | what changed | why | verdict.
@@ -124,4 +124,43 @@ The 60 s limit of `test_api_overload.py` and the insertions of the test of bug 5
 - `test_bug_841_*` | writes an earlier result file first | slightly weaker: the start of any run rewrites it as `unknown`. Its exit status, message and balance are unchanged
 - `copy_pays_nothing_twice_*`, `uncommitted_tail_*`, the storage fixture, `test_bug_316_*` | as strict
 
-Not checked by another: `history_of_former_keys_deceives_neither_verify_nor_audit` rotates only above the forged block, which its assertion of a saved conflict needs; `refuses_another_chain_or_version_*` uses format version 4 instead of 3, `test_bug_860_*` is extended, and the tests of bugs 701 and 877 lost their marks.
+## By the fourth tester
+
+Verdicts are from reading, unless a run is named. No test or defect patch was deleted in a615e57..1853e05, and no earlier patch changed.
+
+### a615e57..1853e05: a case or a condition was removed
+- `test_bug_880_*` | its bound moved below the upgrade, for bug 903 | WEAKER. The original case pays 1,450 instead of 700 (run). Restored as an expected failure, with a known issue
+- `test_bug_710_*` | the case with forwards and no time limit was deleted | as strict: the case with 5 s lost its mark, and includes it
+- `test_bug_312_*`, `audit_resumes_after_a_failure_*` | a checkpoint that contradicts its header, instead of a damaged one | as strict for the resumption. A damaged checkpoint is now a warning (bug 917)
+- simulator `vote_checker.rs` | C8 also accepts a supermajority of values in the same round | wider, as C8 is since bug 898. The checker counts those votes itself
+- simulator `progress.rs`, `clients.rs`, `reads.rs`, `effects.rs`, `operator.rs` | exempt a standby, a joiner or a damaged batch. A read that the signer does not confirm is unanswered | as strict for the earlier faults; every validator must still answer after the heal
+- chaos `checker.rs` | accepts `unknown_sender` of absent accounts | only in the new `faulty-lane`
+
+### a615e57..1853e05: as strict or stricter
+- `test_bug_209_equal_rows_keep_*`, `test_bug_209_concurrent_copies_*`, `test_bug_828_*` | exact statuses instead of `unknown` (bug 882); the removals are still refused | stricter
+- `test_bug_827_*` | the removal succeeds, as in the finder's script; the same balance | as strict
+- `test_bug_868_*` | the other label settles; both machines must still agree | as strict
+- `test_bug_866_*` | answers each forward, and requires exactly one | stricter
+- `long_halt_evicts_delivered_proposals_first`, `lost_proposal_is_resent_*` | delivery takes every validator (bug 914) | as strict
+- `test_bug_416_block_with_excused_*` | no longer an expected failure; version 3 refuses and version 2 accepts | stricter for version 3. It pins the known issue of version 2
+- `test_bug_107_earlier_release_*` | two releases, two rule versions, and the exit status | stricter
+- `test_bug_705_*memory*` | 5 GiB instead of 8, the exact cause, no mark | stricter
+- `test_bug_863_*` | both rule versions. Its SDK calls gained a creation time; the command still runs without one | as strict
+- `test_bug_873_bench_*`, `test_bug_882_*`, `test_bug_889_addition_*`, `test_bug_890_*` | lost their marks; 882 and 889 gained assertions | stricter
+- `test_client_timeouts.py`, `test_nested_cancel_is_checked`, `seed_replays_exactly`, `seeded_subset_*`, the simulator's P2, `sdk_gateways.py`, the history checker's `backlog_full` and views, `fuzz/run` | more cases or conditions | stricter
+- history checker `check_link` | a rejoin starts no epoch | as strict: still exact
+- `test_bug_858_procedure_*`, `test_bug_416_own_operators_*`, `checkpoint_with_another_membership_fails`, `ranges_of_two_certified_*`, `listing_finds_blocks_*`, `copy_pays_nothing_twice_*`, `test_bug_605_*`, `burst_pool_fields_*`, the test in `pay/matching.rs`, the message vectors, `delay_disk_syncs`, `slow_sync.c`, `faulty-duplicator`, fixtures | follow signatures or formats, with the same assertions | as strict
+
+### Earlier edits that nobody else had checked
+- `row_races.py` | a copy beside a dead node must submit nothing; four races with a mock of 04284e4 | stricter
+- `version_1_bodies.py` | a faulty validator admits what entry nodes now refuse; one more case | as strict
+- `signing_paths.py`, `test_s3_archive.py`, `mesh/limits.rs`, `mesh/liveness.rs` | groups of several senders; both directions of the resumption; an empty new session; less lag is excused | stricter
+- `history_of_former_keys_deceives_neither_verify_nor_audit` | rotates above the forged block, and deletes saved conflicts, which would mask the later refusals | stricter, but narrower: it no longer reaches a forged block above the rotation, as it did by chance
+- history checker `parse_output` | unwraps `cancel` and `mismatch` | as strict: each is compared with the chain, and any other document still fails
+- `test_bug_877_*` | its body became `check_false_history`, unchanged | as strict
+- `refuses_another_chain_or_version_*` | the next unknown version | as strict
+
+### The scripts of bugs 110 to 112
+They upgrade to the newest rule version, which refuses d329190. With only `--rule-version=2` added, all three pass (one run each).
+The port of 111 has the same steps and balance. That of 112 also requires that nothing is submitted.
+That of 110 writes d329190's records itself, under the default rule version and without pruning. It requires exit status 3 and no submission, which is stricter than the script's balance.

@@ -2,11 +2,13 @@
 
 import re
 import signal
+import threading
 
-from cluster import Cluster
+from cluster import Cluster, finish_command
 from cluster_operations import prepare_rotation, wrap_tree_executor
-from polling import wait_for_value
+from polling import SETUP_TIMEOUT_S, wait_for_value
 from process_faults import build_fixed_clock_environment
+from proxies import start_http_proxy
 from regression import check_regression, mark_known_bug
 
 # The stake of paged rises to 18%, so its quorum needs validator 3.
@@ -87,3 +89,36 @@ def test_bug_703_rotation_names_the_pause_only_if_the_quorum_needs_the_validator
         result = cluster.try_command("membership submit rotation.json --config=nodes/1/node.toml")
         assert result.returncode == 0
         assert "until validator 0 restarts with the new key" in result.stderr
+
+
+@mark_known_bug(703)
+def test_bug_703_simultaneous_swaps_leave_a_quorum():
+    with Cluster() as cluster:
+        cluster.start_network()
+        commands = [f"swap --validators={index} --to=flat --operator-key=operators/{index}.key" for index in (2, 3)]
+        wait_for_value(lambda: all(cluster.try_command(command, "--dry-run").returncode == 0 for command in commands))
+        declarations, are_both_checked = set(), threading.Event()
+
+        def delay_declaration(path, body, forward):
+            if body:
+                declarations.add(body)
+                if len(declarations) == len(commands):
+                    are_both_checked.set()
+                are_both_checked.wait(SETUP_TIMEOUT_S)
+            return forward(0)
+
+        url = start_http_proxy(cluster, delay_declaration)
+        for process in [cluster.start_command(command, nodes=[url]) for command in commands]:
+            finish_command(process)
+        with check_regression():
+            assert cluster.poll_for_blocks(0, 15, 15)
+
+
+@mark_known_bug(703)
+def test_bug_703_rotation_of_a_needed_validator_pauses_no_finality():
+    with Cluster() as cluster:
+        cluster.start_network()
+        prepare_rotation(cluster, 0)
+        cluster.try_command("membership submit rotation.json --config=nodes/1/node.toml")
+        with check_regression():
+            assert cluster.poll_for_blocks(1, 5, 10)

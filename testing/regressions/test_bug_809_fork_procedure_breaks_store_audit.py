@@ -5,7 +5,7 @@ import shutil
 from cluster import Cluster
 from cluster_operations import build_fork
 from polling import wait_for_value
-from regression import check_regression
+from regression import check_regression, mark_known_bug
 
 
 def test_bug_809_store_audit_passes_the_kept_branch():
@@ -24,3 +24,20 @@ def test_bug_809_store_audit_passes_the_kept_branch():
             result = cluster.try_command(f"audit store --wait=1 {options}")
             with check_regression():
                 assert result.returncode == 0, result.stderr
+
+
+@mark_known_bug(809)
+def test_bug_809_store_audit_passes_a_kept_branch_that_is_the_shorter_one():
+    with Cluster(interval_ms=50) as cluster:
+        (cluster.directory / "store").mkdir()
+        cluster.configure_nodes({"archive_store.directory": cluster.directory / "store"})
+        build_fork(cluster, first_length=700, second_length=1)
+        abandoned_height = cluster.get_height(3) + 10
+        cluster.stop_processes(*cluster.indexes)
+        cluster.configure_nodes({"replica.resolved_fork_height": abandoned_height})
+        shutil.rmtree(cluster.get_data_directory(3))
+        cluster.start_nodes(*cluster.indexes)
+        wait_for_value(lambda: cluster.get_metric(0, "archive_uploaded_height") >= 192)
+        result = cluster.try_command("audit store --wait=1 --to-height=180")
+        with check_regression():
+            assert result.returncode == 0, result.stderr

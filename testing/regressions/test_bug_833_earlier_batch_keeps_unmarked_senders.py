@@ -6,6 +6,7 @@ import pytest
 
 from cluster import Cluster
 from qledger.commitments import compute_hash
+from regression import check_regression, mark_known_bug
 
 
 @pytest.mark.parametrize("is_upgraded", [False, True])
@@ -25,15 +26,19 @@ def test_bug_833_edited_row_of_an_unmarked_sender_is_not_paid(is_upgraded):
         cluster.run_command("pay rows.csv --batch-id=february --total=750")
 
 
-def test_bug_880_row_of_an_earlier_release_is_found_after_the_upgrade():
+@pytest.mark.parametrize("begins_after_upgrade", [False, pytest.param(True, marks=mark_known_bug(880))])
+def test_bug_880_row_of_an_earlier_release_is_found_after_the_upgrade(begins_after_upgrade):
+    """An earlier release can begin a batch after the upgrade, through a proxy that adds `User-Agent`."""
     with Cluster("--rule-version=2") as cluster:
         cluster.start_network()
-        # Nodes refuse a batch that an earlier release begins after the upgrade, but not the rows of an older one.
         balance, bound = cluster.get_balance(7), cluster.get_height()
         cluster.record_change("upgrade")
         cluster.wait_for_blocks(0, 3)
+        if begins_after_upgrade:
+            bound = cluster.get_height()
         reference = compute_hash(0x31, struct.pack("<I7sIIQII", 7, b"january", 17, 7, 700, 0, 0))[:16]
         cluster.run_command(f"transfer --from=17 --to=7 --amount=700 --reference={reference.hex()}")
         (cluster.directory / "rows.csv").write_text("from,to,amount\n17,7,750\n")
         cluster.try_command(f"pay rows.csv --batch-id=january --total=750 --unused-through={bound}")
-        assert cluster.get_balance(7) - balance == 700
+        with check_regression():
+            assert cluster.get_balance(7) - balance == 700

@@ -6,7 +6,8 @@ import pytest
 
 from cluster import Cluster
 from cluster_operations import build_fork
-from polling import wait_for_value
+from polling import poll_until, wait_for_value
+from regression import check_regression, mark_known_bug
 
 NODE = 3
 
@@ -38,3 +39,16 @@ def test_bug_894_only_a_backup_of_the_kept_chain_starts():
         assert restore_backup(cluster, "backup-0")
         assert not restore_backup(cluster, "abandoned")
         assert "resolved_fork_height, and no third" in cluster.read_log(NODE)
+
+
+@mark_known_bug(894)
+def test_bug_894_backup_above_the_kept_chain_serves_no_abandoned_block():
+    with Cluster(interval_ms=200) as cluster:
+        build_fork(cluster, first_length=120, second_length=1)
+        fork_height = cluster.get_height(NODE)
+        cluster.stop_processes(*cluster.indexes)
+        cluster.configure_nodes({"replica.resolved_fork_height": fork_height})
+        cluster.start_nodes(*cluster.indexes)
+        path = f"/v1/accounts/1?min_height={wait_for_value(cluster.get_height)}"
+        with check_regression():
+            assert not poll_until(lambda: cluster.get_json(NODE, path).get("height") == fork_height, 10)

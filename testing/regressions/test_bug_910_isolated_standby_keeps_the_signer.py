@@ -2,25 +2,31 @@
 
 import time
 
+import pytest
+
 from cluster import Cluster
 from cluster_operations import configure_remote_signer, override_address
 from polling import wait_for_value
+from regression import check_regression, mark_known_bug
 
 PRIMARY, STANDBY = 0, 4
 ISOLATION_TIMEOUT_S = 10
+PARTIAL_ISOLATION_MARKS = [mark_known_bug(910), pytest.mark.extended("can take over two minutes")]
 
 
-def test_bug_910_primary_replaces_an_isolated_standby_and_keeps_the_signer():
+@pytest.mark.parametrize("unreachable_peers", [(1, 2, 3), pytest.param((1, 2), marks=PARTIAL_ISOLATION_MARKS)])
+def test_bug_910_primary_replaces_an_isolated_standby_and_keeps_the_signer(unreachable_peers):
     with Cluster() as cluster:
         cluster.start_process("signer", *configure_remote_signer(cluster, cluster.reserve_address(), PRIMARY, STANDBY))
-        for peer in (1, 2, 3):
+        for peer in unreachable_peers:
             override_address(cluster, STANDBY, peer, cluster.reserve_address())
         cluster.start_network()
         cluster.start_nodes(STANDBY)
         cluster.stop_processes(PRIMARY)
         wait_for_value(lambda: "connected to the signer" in cluster.read_log(STANDBY))
         cluster.start_nodes(PRIMARY)
-        assert cluster.poll_for_blocks(PRIMARY, 5, 90)
+        with check_regression():
+            assert cluster.poll_for_blocks(PRIMARY, 5, 90)
         admission_count = cluster.read_log("signer").count("a node connected")
         time.sleep(ISOLATION_TIMEOUT_S + 2)
         assert cluster.read_log("signer").count("a node connected") == admission_count

@@ -1,9 +1,12 @@
 //! Recomputes balances from the amounts in the certified receipts.
 
-use qledger_types::{AccountId, Entry, Height, Receipt, TransactionKind};
+use qledger_types::{AccountId, Entry, Height, Receipt, TransactionId, TransactionKind};
 use rustc_hash::FxHashMap;
 
 use crate::genesis_state::INITIAL_BALANCE;
+
+/// The `leg_index` of a block's legs, which receipts lack.
+pub type LegIndexes = FxHashMap<TransactionId, u16>;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct AccountState {
@@ -26,10 +29,19 @@ impl BalanceModel {
         Self { accounts: FxHashMap::default(), height, genesis_account_count, failed_leg_debits: FxHashMap::default() }
     }
 
-    pub fn apply_block(&mut self, height: Height, receipts: &[Receipt], report_violation: impl Fn(String)) {
+    pub fn apply_block(
+        &mut self,
+        height: Height,
+        receipts: &[Receipt],
+        leg_indexes: &LegIndexes,
+        report_violation: impl Fn(String),
+    ) {
         self.height = height;
         self.failed_leg_debits.clear();
         for (index, receipt) in receipts.iter().enumerate() {
+            if leg_indexes.get(&receipt.id) == Some(&0) {
+                self.failed_leg_debits.clear();
+            }
             if let Err(reason) = self.apply_receipt(receipt) {
                 report_violation(format!("receipt {index} of block {height}: {reason}"));
             }
@@ -143,9 +155,27 @@ mod tests {
         for (height, receipts) in
             (1..).zip([&[build_leg(25), rejected_transfer][..], &[build_leg(25)], &[build_leg(7)]])
         {
-            model.apply_block(height, receipts, |_| violation_heights.borrow_mut().push(height));
+            model
+                .apply_block(height, receipts, &LegIndexes::default(), |_| violation_heights.borrow_mut().push(height));
         }
         assert_eq!(violation_heights.into_inner(), [1, 3]);
+    }
+
+    #[test]
+    fn test_bug_711_failed_legs_excuse_no_leg_of_the_next_group() {
+        let build_leg = |status: u8| {
+            let id = TransactionId::new(status.into(), &FromZeros::new_zeroed());
+            Receipt { id, kind: TransactionKind::Leg as u8, status, ..build_receipt(0, 0, 0) }
+        };
+        // The leg with `group_failed` ends the first group, or begins the second.
+        let receipts = [4, 25, 7].map(build_leg);
+        for (indexes, is_false_rejection) in [([0, 1, 0], true), ([0, 0, 1], false)] {
+            let (mut model, has_violation) = (BalanceModel::new(2, 0), std::cell::Cell::new(false));
+            model.accounts.insert(0, AccountState { balance: 9, entry_count: 1 });
+            let leg_indexes = receipts.iter().map(|receipt| receipt.id).zip(indexes).collect();
+            model.apply_block(1, &receipts, &leg_indexes, |_| has_violation.set(true));
+            assert_eq!(has_violation.get(), is_false_rejection);
+        }
     }
 
     #[test]

@@ -8,12 +8,12 @@ use anyhow::Result;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesOrdered;
 use qledger_client::{Client, ClientError, VerifiedHeader};
-use qledger_types::{Hash, Height, Receipt};
+use qledger_types::{Action, Hash, Height, Receipt, Transaction, TransactionKind};
 use tokio::sync::mpsc;
 use tokio::time::sleep;
 
 use super::Run;
-use super::balances::BalanceModel;
+use super::balances::{BalanceModel, LegIndexes};
 use super::dispatcher::Event;
 
 const RETRY_DELAY: Duration = Duration::from_millis(20);
@@ -41,12 +41,13 @@ pub async fn follow_blocks(
     first_height: Height,
     events: mpsc::Sender<Event>,
 ) -> Result<(Vec<BlockRecord>, BalanceModel)> {
-    let (model_sender, mut model_receiver) = mpsc::channel::<(Height, Arc<Vec<Receipt>>)>(MODEL_QUEUE_LENGTH);
+    let (model_sender, mut model_receiver) =
+        mpsc::channel::<(Height, Arc<Vec<Receipt>>, LegIndexes)>(MODEL_QUEUE_LENGTH);
     let model_run = run.clone();
     let model = tokio::task::spawn_blocking(move || {
         let mut model = BalanceModel::new(model_run.target.genesis.account_count, first_height);
-        while let Some((height, receipts)) = model_receiver.blocking_recv() {
-            model.apply_block(height, &receipts, |message| model_run.record_violation(|| message));
+        while let Some((height, receipts, leg_indexes)) = model_receiver.blocking_recv() {
+            model.apply_block(height, &receipts, &leg_indexes, |message| model_run.record_violation(|| message));
         }
         model
     });
@@ -77,11 +78,38 @@ pub async fn follow_blocks(
             let _ = events.send(Event::Receipts { height, receipts: receipts.clone(), range }).await;
         }
         let _ = events.send(Event::BlockEnd(block)).await;
-        model_sender.send((height, receipts)).await?;
+        let leg_indexes = fetch_leg_indexes(&run, node_index, height, &receipts).await;
+        model_sender.send((height, receipts, leg_indexes)).await?;
         blocks.push(block);
     }
     drop(model_sender);
     Ok((blocks, model.await?))
+}
+
+/// Empty unless a leg lacks funds directly after a failed one, which may belong to another group. An id commits to its
+/// body, so a node can only withhold a leg. If all do, the result is empty too, which causes no false violation.
+async fn fetch_leg_indexes(run: &Run, first_node_index: usize, height: Height, receipts: &[Receipt]) -> LegIndexes {
+    let is_ambiguous = |pair: &[Receipt]| {
+        pair[0].get_rejection_reason() == Some("group_failed")
+            && pair[1].get_rejection_reason() == Some("insufficient_funds")
+    };
+    if !receipts.windows(2).any(is_ambiguous) {
+        return LegIndexes::default();
+    }
+    let select_leg = |Transaction { body, .. }: &Transaction| match body.parse_action() {
+        Ok(Action::Leg { leg_index, .. }) => Some((body.compute_id(&run.chain_id), leg_index)),
+        _ => None,
+    };
+    let nodes = run.get_nodes();
+    for node_index in nodes.list_indexes(first_node_index).filter(|index| nodes.is_available(*index)) {
+        let transactions = nodes.get_node(node_index).get_block_transactions(&run.chain_id, height).await;
+        let leg_indexes: LegIndexes = transactions.iter().flatten().filter_map(select_leg).collect();
+        let mut legs = receipts.iter().filter(|receipt| receipt.get_kind() == Some(TransactionKind::Leg));
+        if legs.all(|leg| leg_indexes.contains_key(&leg.id)) {
+            return leg_indexes;
+        }
+    }
+    LegIndexes::default()
 }
 
 /// Outlasts a halt of any length.
