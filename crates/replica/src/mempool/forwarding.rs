@@ -169,8 +169,10 @@ impl Forwarder {
         let intake = std::mem::take(&mut self.intake);
         self.intake_load.record_transactions(now_ms, intake.len() as u64);
         let mut remaining = &intake[..];
+        // An observer has no lane, so it forwards also during its shutdown.
+        let must_seal = sealer.is_stopping && context.validator.is_some();
         while !remaining.is_empty()
-            && !sealer.is_stopping
+            && !must_seal
             && let Some((lane, credit)) = self.select_lane(view, sealer)
         {
             let limit = credit.clamp(MIN_FORWARD_COUNT, MAX_BATCH_TRANSACTIONS as u64) as usize;

@@ -195,3 +195,19 @@ fn test_bug_710_no_forward_exceeds_the_share_of_a_lane_while_the_burst_pool_is_e
     };
     assert_eq!([MAX_BATCH_TRANSACTIONS, 1000, 25, 24].map(is_accepted), [false, true, false, true]);
 }
+
+#[test]
+fn test_bug_930_stopping_observer_forwards_its_intake() {
+    let mut observer = boot_node(OBSERVER);
+    observer.deliver_event(Event::Stopping);
+    observer.deliver_event(Event::Intake(build_transactions(10)));
+    assert_eq!(take_receivers(&mut observer).len(), 1);
+}
+
+#[test]
+fn test_bug_930_stopping_observer_repeats_an_unanswered_forward() {
+    let mut observer = boot_forwarding_observer();
+    observer.deliver_event(Event::Stopping);
+    observer.advance_time(2500);
+    assert!(matches!(take_receivers(&mut observer)[..], [0..3]));
+}
