@@ -169,15 +169,20 @@ fn sum_memory_fields(path: &Path, names: [&str; 3]) -> Option<u64> {
     names.into_iter().map(parse_field).sum()
 }
 
+/// Reads `file_name` of any live thread of `process`. All share one address space, but an exited main thread reports none.
+fn read_process_memory(process: &Path, file_name: &str, names: [&str; 3]) -> Option<u64> {
+    list_entries(&process.join("task")).find_map(|thread| sum_memory_fields(&thread.path().join(file_name), names))
+}
+
 /// Counts what the kernel cannot drop, so no mapped file.
 fn check_memory(members: &[PathBuf], max_bytes: u64) -> Option<String> {
-    let read_resident = |path: &PathBuf| sum_memory_fields(&path.join("status"), ["RssAnon:", "RssShmem:", "VmSwap:"]);
+    let read_resident = |path: &PathBuf| read_process_memory(path, "status", ["RssAnon:", "RssShmem:", "VmSwap:"]);
     if members.iter().filter_map(read_resident).sum::<u64>() <= max_bytes {
         return None;
     }
     // It counts the pages that a fork shares only once, but walks the page tables.
     let read_proportional = |path: &PathBuf| {
-        sum_memory_fields(&path.join("smaps_rollup"), ["Pss_Anon:", "Pss_Shmem:", "SwapPss:"])
+        read_process_memory(path, "smaps_rollup", ["Pss_Anon:", "Pss_Shmem:", "SwapPss:"])
             .or_else(|| read_resident(path))
     };
     let used_bytes: u64 = members.iter().filter_map(read_proportional).sum();

@@ -1,5 +1,5 @@
-//! The seccomp allowlist. It omits sockets, io_uring, ptrace, IPC, keyrings, mounts, changes to file metadata
-//! and changes of the process group.
+//! The seccomp allowlist. It omits sockets, io_uring, ptrace, IPC, keyrings, mounts, changes to file metadata,
+//! changes of the process group, and `memfd_create`, whose unmapped pages the memory limit cannot count.
 
 use std::collections::BTreeMap;
 
@@ -15,7 +15,7 @@ const UNCONDITIONAL_CALLS: &[c_long] = &[
     SYS_read, SYS_readv, SYS_pread64, SYS_preadv, SYS_preadv2, SYS_write, SYS_writev, SYS_pwrite64, SYS_lseek,
     SYS_close, SYS_close_range, SYS_dup, SYS_dup3, SYS_pipe2, SYS_splice, SYS_tee, SYS_sendto, SYS_recvfrom,
     SYS_sendmsg, SYS_recvmsg, SYS_shutdown, SYS_ppoll, SYS_pselect6, SYS_epoll_create1, SYS_epoll_ctl, SYS_epoll_pwait,
-    SYS_eventfd2, SYS_memfd_create, SYS_ftruncate, SYS_readahead,
+    SYS_eventfd2, SYS_ftruncate, SYS_readahead,
     // File metadata
     SYS_fstat, SYS_newfstatat, SYS_statx, SYS_statfs, SYS_fstatfs, SYS_faccessat, SYS_faccessat2, SYS_readlinkat,
     SYS_getdents64, SYS_getcwd, SYS_chdir, SYS_fchdir, SYS_umask,

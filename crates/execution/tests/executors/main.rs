@@ -46,6 +46,8 @@ fn main() -> ExitCode {
         resources::too_many_runnable_threads_are_killed,
         resources::too_many_idle_threads_are_killed,
         resources::test_bug_705_excessive_memory_is_killed_and_shared_pages_count_once,
+        resources::test_bug_926_memory_counts_after_the_main_thread_exits,
+        resources::test_bug_926_memfd_create_is_refused,
         resources::descendant_has_the_highest_oom_score_and_dies_with_the_executor,
         sandbox::executor_beside_the_key_reads_only_its_checkpoint,
         sandbox::shell_and_python_wrappers_run,

@@ -58,12 +58,18 @@ pub fn descendant_has_the_highest_oom_score_and_dies_with_the_executor() {
     qledger_test_support::poll_blocking("the descendant exits", Duration::from_secs(30), has_exited);
 }
 
-/// An executor that never answers its import. It has 64 MiB, which it shares with five children for `duration_s`.
+/// The executor has 64 MiB, which it shares with five children for `duration_s`.
 fn import_with_memory_limit(max_bytes: u64, duration_s: u32) -> ExecutorError {
-    let source = format!(
-        "import os, time\nos.read(0, 49)\nos.write(1, b'\\1\\5' + bytes(7) + b'\\3\\0\\0\\0x')\n\
-         memory = b'x' * (64 << 20)\nfor _ in range(5):\n    if not os.fork(): break\ntime.sleep({duration_s})"
+    let script = format!(
+        "memory = b'x' * (64 << 20)\nfor _ in range(5):\n    if not os.fork(): break\ntime.sleep({duration_s})"
     );
+    import_with_script(max_bytes, &script)
+}
+
+/// The executor runs the Python `script`, and never answers its import.
+fn import_with_script(max_bytes: u64, script: &str) -> ExecutorError {
+    let source =
+        format!("import os, time\nos.read(0, 49)\nos.write(1, b'\\1\\5' + bytes(7) + b'\\3\\0\\0\\0x')\n{script}");
     let program = Program { path: "/usr/bin/python3".into(), arguments: vec!["-c".into(), source] };
     let mut process = ExecutorProcess::start(&program, &Hash::ZERO, 1, None).unwrap();
     process.set_memory_limit(max_bytes);
@@ -75,4 +81,22 @@ pub fn test_bug_705_excessive_memory_is_killed_and_shared_pages_count_once() {
     assert!(error.to_string().contains("MiB of memory, expected at most 48"), "{error}");
     let error = import_with_memory_limit(192 << 20, 5);
     assert!(!matches!(error, ExecutorError::ResourceLimit(_)), "{error}");
+}
+
+pub fn test_bug_926_memory_counts_after_the_main_thread_exits() {
+    let script = "import ctypes, threading\n\
+        def allocate_memory():\n    time.sleep(0.5); memory = b'x' * (64 << 20); time.sleep(20); os._exit(0)\n\
+        threading.Thread(target=allocate_memory).start()\nctypes.CDLL(None).pthread_exit(None)";
+    let error = import_with_script(48 << 20, script);
+    assert!(error.to_string().contains("MiB of memory, expected at most 48"), "{error}");
+}
+
+pub fn test_bug_926_memfd_create_is_refused() {
+    // The reply's name is the error number.
+    let source = "import os\nos.read(0, 49)\ntry: os.memfd_create('state'); code = 0\n\
+        except OSError as error: code = error.errno\n\
+        os.write(1, b'\\1\\6' + bytes(7) + b'\\3\\0\\0\\0%02d' % code)\nos.read(0, 1)";
+    let program = Program { path: "/usr/bin/python3".into(), arguments: vec!["-c".into(), source.into()] };
+    let process = ExecutorProcess::start(&program, &Hash::ZERO, 1, None).unwrap();
+    assert_eq!(process.get_name().parse(), Ok(libc::ENOSYS));
 }

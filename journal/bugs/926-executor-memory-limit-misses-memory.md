@@ -1,0 +1,14 @@
+# Bug 926: the executor's memory limit misses a memfd, and a process whose main thread has exited
+
+A model tester found this gap in the fix of bug 705. A faulty executor held 5 GiB in either way, and was not killed.
+
+**Cause.** Unmapped memfd pages are in no process's resident set. `/proc/PID/status` has no memory fields once the main thread has exited.
+
+**Fix.** The sandbox refuses `memfd_create`, and the monitor reads the first thread that has the fields.
+`RLIMIT_FSIZE` was not tried: it would send a signal, while `ENOSYS` lets a runtime fall back.
+
+**Test.** `test_bug_926_*` in `crates/execution/tests/executors/resources.rs`.
+
+**Cost.** A custom executor cannot use a memfd. Each sample lists one more directory per process (counted).
+
+**Limits** (by reading). Kernel buffers, and pages of a shared anonymous mapping that were removed from the page tables, are not counted either. That needs a memory cgroup.
