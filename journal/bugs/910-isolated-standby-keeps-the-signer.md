@@ -17,3 +17,6 @@ The primary was then refused as busy, and the chain halted until the standby was
 **Cost.** While two nodes of one signer both reach no validator, they alternate every 10 s. The unreleased signer protocol changed.
 
 **Limits.** A node that reaches some validator but cannot vote keeps the signer. During the 10 s, the standby's status may blame its signer's record.
+
+**Revised.** This rule caused [bug 925](925-mesh-outage-moves-signers-to-standbys.md), whose fix narrows it and ends the alternation.
+An isolated standby that connects first after the signer's start is open again, with an expected-failure test.

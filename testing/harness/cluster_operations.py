@@ -53,11 +53,12 @@ def add_observer(cluster: Cluster, observer_index: int) -> None:
         (cluster.get_node_directory(index) / "observers.txt").write_text(f"observer {public_key}\n")
 
 
-def configure_remote_signer(cluster: Cluster, address: str, *indexes: int) -> list[object]:
-    """Let the nodes `indexes` run validator 0 through a signer at `address`, and return the signer's command."""
-    validator_key = cluster.run_command("key show nodes/0/validator.key")
-    command: list[object] = [cluster.program, "signer", "--genesis=genesis.json", "--key=nodes/0/validator.key"]
-    command += ["--data-dir=signer-data", f"--listen-address={address}"]
+def configure_remote_signer(cluster: Cluster, address: str, *indexes: int, validator: int = 0) -> list[object]:
+    """Let the nodes `indexes` run `validator` through a signer at `address`, and return the signer's command."""
+    key_path = f"nodes/{validator}/validator.key"
+    validator_key = cluster.run_command(f"key show {key_path}")
+    command: list[object] = [cluster.program, "signer", "--genesis=genesis.json", f"--key={key_path}"]
+    command += [f"--data-dir=signer-data{validator or ''}", f"--listen-address={address}"]
     for index in indexes:
         settings = {"address": address, "validator_key": validator_key, "client_key_path": "client.key"}
         cluster.configure_nodes({"key_path": None, **{f"signer.{key}": settings[key] for key in settings}}, index)

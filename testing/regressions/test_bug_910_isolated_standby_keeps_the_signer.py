@@ -30,3 +30,16 @@ def test_bug_910_primary_replaces_an_isolated_standby_and_keeps_the_signer(unrea
         admission_count = cluster.read_log("signer").count("a node connected")
         time.sleep(ISOLATION_TIMEOUT_S + 2)
         assert cluster.read_log("signer").count("a node connected") == admission_count
+
+
+@mark_known_bug(910)
+def test_bug_910_primary_replaces_an_isolated_standby_that_connected_first():
+    with Cluster() as cluster:
+        cluster.start_process("signer", *configure_remote_signer(cluster, cluster.reserve_address(), PRIMARY, STANDBY))
+        for peer in (1, 2, 3):
+            override_address(cluster, STANDBY, peer, cluster.reserve_address())
+        cluster.start_nodes(STANDBY)
+        wait_for_value(lambda: "connected to the signer" in cluster.read_log(STANDBY))
+        cluster.start_nodes(*cluster.indexes)
+        with check_regression():
+            assert cluster.poll_for_blocks(1, 5, 3 * ISOLATION_TIMEOUT_S)

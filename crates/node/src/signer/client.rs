@@ -84,7 +84,7 @@ impl RemoteSigner {
         Ok(signer)
     }
 
-    /// While `is_isolated` holds, the signer may serve another node instead.
+    /// If `is_isolated` has held since this node's admission, the signer may return to the previous node.
     pub(crate) fn set_isolation_check(&self, is_isolated: impl Fn() -> bool + Send + Sync + 'static) {
         self.isolation_check.get_or_init(|| Box::new(is_isolated));
     }

@@ -24,7 +24,7 @@ const MAX_PENDING_HANDSHAKES: usize = 32;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Another node may replace one that has sent nothing, not even a heartbeat, for this long.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
-/// The same for one that has reached no validator. It covers several attempts to dial each.
+/// A takeover has failed if the new node reaches no validator for this long. It covers several attempts to dial each.
 const ISOLATION_TIMEOUT: Duration = Duration::from_secs(10);
 /// `accept` fails at once, and again, while the process is out of file descriptors.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -42,10 +42,20 @@ pub struct ServerOptions {
 struct Client {
     incarnation: u64,
     last_frame_time: Instant,
-    /// When it was admitted, or last reported a session with a validator.
-    last_contact_time: Instant,
+    admission_time: Instant,
+    /// The client key and incarnation of the last node, this or an earlier one, that reported a session with a validator.
+    last_contact: Option<(PublicKey, u64)>,
     /// By [`Purpose`].
     sockets: [Weak<TcpStream>; 2],
+}
+
+impl Client {
+    /// Isolation only reverts a failed takeover. In a mesh outage every node is isolated, and peers may be unable to dial
+    /// the standby afterwards.
+    fn can_revert_to(&self, client_key: &PublicKey) -> bool {
+        self.admission_time.elapsed() > ISOLATION_TIMEOUT
+            && self.last_contact.is_some_and(|(key, incarnation)| key == *client_key && incarnation != self.incarnation)
+    }
 }
 
 pub struct SignerServer {
@@ -79,7 +89,8 @@ impl SignerServer {
             client: Mutex::new(Client {
                 incarnation: 0,
                 last_frame_time: Instant::now(),
-                last_contact_time: Instant::now(),
+                admission_time: Instant::now(),
+                last_contact: None,
                 sockets: Default::default(),
             }),
         }))
@@ -151,7 +162,7 @@ impl SignerServer {
                         KeyRequest::Sign(message) => Some(self.sign_message(&message)),
                         KeyRequest::Heartbeat { is_isolated: true } => None,
                         KeyRequest::Heartbeat { is_isolated: false } => {
-                            self.client.lock().last_contact_time = Instant::now();
+                            self.client.lock().last_contact = Some((client_key, hello.incarnation));
                             None
                         }
                     };
@@ -171,9 +182,9 @@ impl SignerServer {
         if client.incarnation != hello.incarnation {
             let is_connected = client.sockets.iter().any(|socket| socket.strong_count() > 0);
             let is_silent = client.last_frame_time.elapsed() > SILENCE_TIMEOUT;
-            ensure!(!is_connected || is_silent || client.last_contact_time.elapsed() > ISOLATION_TIMEOUT, BUSY_REASON);
+            ensure!(!is_connected || is_silent || client.can_revert_to(client_key), BUSY_REASON);
             client.sockets.iter().for_each(close_socket);
-            (client.incarnation, client.last_contact_time) = (hello.incarnation, Instant::now());
+            (client.incarnation, client.admission_time) = (hello.incarnation, Instant::now());
             tracing::info!(address = %socket.peer_addr()?, %client_key, "a node connected");
         }
         client.last_frame_time = Instant::now();
