@@ -1,6 +1,6 @@
 # Bug 701: A node's memory grows after its windows are full, and stays high after a halt
 
-**The steady growth is open.** The project's benchmarks showed the growth, and a model tester the halt, both with 40M accounts.
+The project's benchmarks showed the growth, and a model tester the halt, both with 40M accounts.
 
 **How it shows.** Four validators, 1M accounts, 10,000 transfers/s, a lifetime of 20 s and caches of 16 MiB. The figures are the median
 anonymous memory of the 62% node, in MiB (measured once each on 53675a7, on a loaded machine).
@@ -15,11 +15,19 @@ anonymous memory of the 62% node, in MiB (measured once each on 53675a7, on a lo
 | `MALLOC_MMAP_THRESHOLD_=131072` and `MALLOC_TRIM_THRESHOLD_=131072` | 67 | 90 | 102 |
 
 **Cause.** After a halt, glibc keeps what the backlog's large blocks freed: fixed thresholds remove most of it. Only the API calls `malloc_trim`,
-after its own bursts. The steady growth was not traced. At this size it falls to 0.2 MiB a minute after 20 minutes, so it is mostly a transient.
-It was not measured again with 40M accounts.
+after its own bursts. In a heap profile of a615e57, about 99% of the growth in the first minutes was `UnexpiredIds`, which the lifetime bounds.
 
 **Fix.** The node fixes the thresholds at 4 and 1 MiB, and trims every 30 s. The same halt then gave 75, 84 and 85 MiB (measured once). Thresholds of 128 KiB were not chosen, because every batch would need a mapping.
 
-**Test.** `testing/regressions/test_bug_701_memory_grows.py`, two extended tests. That of the halt fails on 53675a7. The other is an expected failure, and was not run after the fix.
+**Test.** `testing/regressions/test_bug_701_memory_grows.py`, two extended tests. Both show the growth on 53675a7. On 1853e05 the steady load gave 75, 80, 81, 82, 85, 84, 86, 86, 86 and 86 MiB.
+
+With the default lifetime, 15,000 transfers/s in bulks of 16, and `retain_heights` 256 (measured once each, on a loaded machine; MiB of the 62% node):
+
+| Minute | 1 | 12 | 20 | 38 to 40 | 60 |
+|---|--:|--:|--:|--:|--:|
+| 4M accounts, a615e57 | 149 | 345 | 351 | 352 | 380 |
+| 40M accounts, 1853e05 | 581 | 872 | 888 | 894 | Not recorded |
+
+In the second run the executors had 3,079 to 3,390 MiB at minute 38. The largest had 3,110 MiB at minute 20, and its growth was not traced.
 
 **Cost** (measured, three alternating runs each, by the method of docs/performance.md). CPU per transfer was 5.1% above 04284e4's median before this fix (64.3, 67.2, 64.1 µs against 60.7, 63.7, 61.2), and 4.7% after it.

@@ -7,7 +7,7 @@ import pytest
 from cluster import Cluster
 from polling import wait_for_value
 from process_faults import read_anonymous_mib
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 LIFETIME_S, RATE, HALT_S = 20, 10_000, 90
 PERIOD_S, PERIOD_COUNT = 240, 10
@@ -68,7 +68,6 @@ def test_bug_701_memory_is_released_after_a_halt():
 
 
 @pytest.mark.extended("takes 40 minutes and 4 GB")
-@mark_known_bug(701)
 def test_bug_701_memory_is_flat_once_the_windows_are_full():
     with create_cluster() as cluster:
         start_network(cluster)
