@@ -21,7 +21,7 @@ from .history import History
 from .payments import PaymentIndex
 from .replay import replay_heights
 from .report import Report
-from .results import ResultChecker, compute_hash_prefixes, is_rule_version_refusal
+from .results import ResultChecker, compute_hash_prefixes, is_history_refusal, is_rule_version_refusal
 
 TRANSACTIONS_PER_TASK = 1 << 18
 
@@ -70,7 +70,8 @@ def check_history(history: History, job_count: int) -> Report:
     key_changes, payments = list_key_changes(history, chain), PaymentIndex(chain, history.version, report)
     check_documents(history, chain, payments, answers + command_answers, report)
     for exchange in history.exchanges:
-        if exchange.status not in (0, 200) and not is_rule_version_refusal(history, chain, exchange):
+        is_refusal = is_rule_version_refusal(history, chain, exchange) or is_history_refusal(exchange)
+        if exchange.status not in (0, 200) and not is_refusal:
             check_error(history, key_changes, timeline, exchange, report)
     check_commands(history, payments, command_answers, report)
     check_gateways(history, chain, report)

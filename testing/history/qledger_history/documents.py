@@ -185,11 +185,7 @@ def check_statement(history: History, chain: Chain, exchange: Exchange, page: Js
 def check_error(
     history: History, key_changes: KeyChanges, timeline: HeightTimeline, exchange: Exchange, report: Report
 ) -> None:
-    try:
-        code = exchange.parse_json()["error"]["code"]
-    except (ValueError, KeyError, TypeError):
-        code = None
-    if code not in ERROR_CODES.get(exchange.status, ()):
+    if exchange.parse_error_code() not in ERROR_CODES.get(exchange.status, ()):
         report.add_violation("response_format", f"{exchange.describe()}: {exchange.status} {exchange.body!r}")
     check, required_height = "min_height", get_min_height(exchange)
     if is_linearizable_read(exchange):

@@ -98,6 +98,12 @@ class Exchange:
         parsed: Json = json.loads(self.body)
         return parsed
 
+    def parse_error_code(self) -> str | None:
+        try:
+            return str(self.parse_json()["error"]["code"])
+        except (ValueError, KeyError, TypeError):
+            return None
+
     def describe(self) -> str:
         return f"node {self.node}, {self.target} at {self.start_us / 1e6:.3f} to {self.end_us / 1e6:.3f} s"
 

@@ -12,7 +12,7 @@ from qledger_model.version2.records import Body, Kind
 from .chain import Chain
 from .derived_state import KeyChanges, get_genesis_accounts
 from .encoding import verify_transaction
-from .heights import Answer, get_min_height
+from .heights import Answer, HeightTimeline, get_min_height
 from .history import LIST_HEADER, TRANSACTION, Array, Exchange, History, expand_ranges
 from .report import Report
 
@@ -99,6 +99,12 @@ def is_rule_version_refusal(history: History, chain: Chain, exchange: Exchange) 
     return is_excluded and b"rule version" in exchange.body
 
 
+def is_history_refusal(exchange: Exchange) -> bool:
+    """Whether it is the JSON form of refusal 11, which `ResultChecker` must find justified."""
+    is_submission = exchange.split_path() == ["transactions"] and bool(exchange.sent)
+    return is_submission and exchange.status == 503 and exchange.parse_error_code() == "history_incomplete"
+
+
 class ResultChecker:
     def __init__(
         self, history: History, chain: Chain, key_changes: KeyChanges, prefixes: Array, report: Report
@@ -118,6 +124,7 @@ class ResultChecker:
             self._check_batches(batches[start : start + ANSWERS_PER_CHUNK])
         paths = ((answer, answer.exchange.split_path()) for answer in answers)
         self._check_lookups([answer for answer, path in paths if path[0] == "transactions" and path[-1] != "batch"])
+        self._check_history_refusals(answers)
 
         is_sent = self._history.build_sent_mask()
         # The recorder may store one transaction at several indexes.
@@ -172,6 +179,17 @@ class ResultChecker:
         parts = np.frombuffer(b"".join(ids), [("expiry", ">u8"), ("prefix", "<u8")])
         executions = self._index.find_executions(parts["prefix"])
         self._check_results(answers, np.arange(len(answers)), results, executions, parts["expiry"])
+
+    def _check_history_refusals(self, answers: list[Answer]) -> None:
+        """An error has no height field, so the height of the node's earlier answers is used."""
+        timelines = [
+            HeightTimeline([answer for answer in answers if answer.exchange.node == node])
+            for node in range(self._history.node_count)
+        ]
+        for exchange in filter(is_history_refusal, self._history.exchanges):
+            answer = Answer(exchange, timelines[exchange.node].get_height_before(exchange.start_us))
+            for index, _ in exchange.sent or []:
+                self._check_refusal(answer, index, Refusal.HISTORY_INCOMPLETE)
 
     def _check_results(
         self, answers: list[Answer], answer_rows: Array, results: Array, executions: Executions, expiries: Array

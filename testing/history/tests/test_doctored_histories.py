@@ -95,11 +95,15 @@ def edit_result(original_outcome: Outcome, **fields: int) -> Doctor:
     return doctor_history
 
 
+def decode_first_body(history: History, exchange: Exchange) -> Body:
+    return Body.decode(history.transactions["body"][expand_ranges(exchange.sent or [])[0]].tobytes())
+
+
 def refuse_payment_for_incomplete_history(history: History) -> None:
     """Node 0, which never loses its disk, refuses a pending unique payment."""
     for exchange in list_exchanges(history, "transactions/batch"):
         results = np.frombuffer(exchange.body, RESULT, offset=LIST_HEADER.size).copy()
-        body = Body.decode(history.transactions["body"][expand_ranges(exchange.sent or [])[0]].tobytes())
+        body = decode_first_body(history, exchange)
         if exchange.node == 0 and body.is_unique and results["outcome"][0] == Outcome.PENDING:
             results[0] = (Outcome.REFUSED, Refusal.HISTORY_INCOMPLETE, 0, 0, 0)
             exchange.body = exchange.body[: LIST_HEADER.size] + results.tobytes()
@@ -434,6 +438,38 @@ def test_incomplete_history_is_a_valid_refusal_after_a_lost_disk(directory: Path
     refuse_payment_for_incomplete_history(history)
     history.events.insert(0, Event("lose_disk", 0, 0))
     assert check_history(history, 2).list_violations() == []
+
+
+@pytest.mark.parametrize(
+    ("overrides", "expected_checks"),
+    [
+        ({}, set()),
+        ({"lost_disk_node": 1}, {"refusal"}),
+        ({"start_us": 0, "end_us": 0}, {"refusal"}),
+        ({"is_unique": False}, {"refusal"}),
+        ({"target": "/v1/transactions?min_height={executed_height}"}, {"refusal"}),
+        ({"target": "/v1/transactions/batch"}, {"response_format"}),
+        ({"target": "/v1/accounts/0", "sent": None}, {"response_format"}),
+        ({"status": 410}, {"response_format"}),
+    ],
+)
+def test_json_history_incomplete_needs_a_unique_body_and_a_lost_disk(
+    directory: Path, overrides: Json, expected_checks: set[str]
+) -> None:
+    history, fields = load_history(directory), dict(overrides)
+    is_unique = fields.pop("is_unique", True)
+    batch, result = next(
+        (exchange, result)
+        for exchange in list_exchanges(history, "transactions/batch")
+        for result in np.frombuffer(exchange.body, RESULT, count=1, offset=LIST_HEADER.size)
+        if result["outcome"] == Outcome.SETTLED and decode_first_body(history, exchange).is_unique == is_unique
+    )
+    history.events.insert(0, Event("lose_disk", fields.pop("lost_disk_node", 0), 0))
+    sent, body = [[int(expand_ranges(batch.sent or [])[0]), 1]], b'{"error": {"code": "history_incomplete"}}'
+    refusal = replace(Exchange(0, "/v1/transactions", batch.start_us, batch.end_us, 503, body, sent), **fields)
+    refusal.target = refusal.target.format(executed_height=result["height"])
+    history.exchanges.append(refusal)
+    assert set(check_history(history, 2).violation_counts) == expected_checks
 
 
 @pytest.mark.parametrize("has_restart", [False, True])
