@@ -21,6 +21,7 @@ It is part of `Progress`, which clients and executors do not read, and starts no
 | Never propose at that height | The chain halts for good if every connected validator has rejoined. Any round may have been signed, and only a lost record could say which |
 
 **Open.** The last option's case: a validator that must propose can sign a second proposal. Consensus version 2 and rule version 2 are released, so their blocks can still record the votes.
+`test_bug_416_no_validator_is_convicted_if_a_whole_quorum_rejoins` shows the second proposal on real nodes (6 of 6 runs), as an expected failure.
 
 **Test.** `test_bug_416_*` in `crates/registry/tests/rules.rs`, `crates/replica/tests/protocol/operator_commands.rs` and `testing/regressions`. The original case failed again with the programs of 04284e4.
 

@@ -17,6 +17,9 @@ that or the local clock, and evaluate it again each time, so a corrected clock r
 **Limits.** While its own clock is a day ahead too, a node that lacks the ids from before the jump does not wait for them. If blocks are faster than the current interval
 during such a jump, a day's worth of heights is less than a day.
 
+**Open.** The first limit is a second payment. A model tester replaced a node's disk during the jump, after all nodes had pruned the order's block. The node admitted the order
+with a later `unused_through`, and it settled again. Without the jump it did not. That case is an expected failure.
+
 **Test.** `testing/regressions/test_bug_912_*.py`, and `test_bug_912_*` in `crates/storage/tests/ledger/pruned_payments.rs`.
 
 **Cost.** After a long halt, or in the first day after a restart on a chain with slow blocks, a node keeps ids for up to a day longer (by reasoning).

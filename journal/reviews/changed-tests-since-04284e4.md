@@ -164,3 +164,34 @@ Verdicts are from reading, unless a run is named. No test or defect patch was de
 They upgrade to the newest rule version, which refuses d329190. With only `--rule-version=2` added, all three pass (one run each).
 The port of 111 has the same steps and balance. That of 112 also requires that nothing is submitted.
 That of 110 writes d329190's records itself, under the default rule version and without pruning. It requires exit status 3 and no submission, which is stricter than the script's balance.
+
+## By the fifth tester
+
+Verdicts are from reading, unless a run is named. No test or defect patch was deleted, unless it is listed.
+
+### After 1853e05: as strict or stricter
+- `test_bug_880_*` | the earlier case is unchanged, and the original one returns as an expected failure | stricter
+- `test_bug_861_swap_is_confirmed_*`, `test_bug_705_excessive_memory_*`, `test_bug_901_*` | their set-up moved or was formatted, with the same steps and assertions | as strict
+- `test_bug_910_primary_replaces_an_isolated_standby_and_*` | one more case, as an expected failure. `check_regression` does not excuse the earlier case, which has no mark | as strict
+- `test_bug_918_owner_keeps_*` | lost its mark, forbids every deletion, and now requires the resubmission | as strict for the deletion, which is the bug. Copies of a finalized transaction are skipped
+- `version_2_record_closes_*` | also compares `permitted_height` | stricter
+- simulator `effects.rs` | handles `ResubmitBatches`; P2 has the same condition | as strict
+- `test_bug_711_*` in `balances.rs`, `configure_remote_signer`, `membership-log-not-rewritten.patch` | follow a signature, a new default parameter or a context line | as strict
+
+### The tester's own change, which needs another reviewer
+- history checker | accepts a 503 `history_incomplete` for a JSON submission, which `docs/api.md` documents. It has the conditions of refusal 11: a unique body, a node that lost its disk,
+  and no earlier execution. Every other request with that code still fails `response_format`. One accepted and seven doctored histories test it
+
+### `test_overload_is_paced_and_refused_beside_a_light_member[bulks]`
+It failed once at a load average of 114, with a median refusal time of 72.7 ms against its limit of 50. The test is unchanged.
+
+A refusal of its probes awaits only the request's body: it precedes the queues, the lookups and the pacing. Each refused probe was also sent to a server that only reads the body.
+All figures are measured, in one run each, on 32 shared cores. The last column sums the API threads of four nodes.
+
+| Cores | Load average | Median refusal | The other server | Running; waiting for a core |
+|---|---|---|---|---|
+| 20 | 128, 145, 159 | 16.0, 5.8, 3.8 ms | 12.8, 5.5, 4.3 ms | 0.9 to 1.9 s; 4 to 14 s |
+| 2 | 263, 268 | 5.1, 15.3 ms | 5.9, 7.2 ms | 1.0 to 1.1 s; 19 to 21 s |
+| 4, with `nice -n 8` | 254, 255, 232 | 198, 591, 41 ms | 19, 59, 27 ms | 1.1 to 1.7 s; 19 to 22 s |
+
+The limit was exceeded only at a lowered priority. The node then suffers more than the other server, probably because its API threads also read the heavy member's bodies.

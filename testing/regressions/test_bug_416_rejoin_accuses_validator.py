@@ -7,8 +7,8 @@ import pytest
 
 from cluster import Cluster
 from cluster_operations import list_evidence, rejoin_until_progress, wait_for_round
-from polling import wait_for_value
-from regression import check_regression
+from polling import poll_until, wait_for_value
+from regression import check_regression, mark_known_bug
 
 
 @pytest.mark.extended("can take over two minutes")
@@ -34,3 +34,25 @@ def test_bug_416_rejoined_validator_is_not_convicted():
             time.sleep(6)
             with check_regression():
                 assert [entry for entry in list_evidence(cluster, 1) if entry[2]] == []
+
+
+@mark_known_bug(416)
+@pytest.mark.extended("waits for 40 failed rounds, which can take over two minutes")
+def test_bug_416_no_validator_is_convicted_if_a_whole_quorum_rejoins():
+    with Cluster(interval_ms=500) as cluster:
+        cluster.start_network()
+        cluster.stop_processes(2, 3)
+        # Without its record, validator 3 stores the proposals of validators 0 and 1, but does not vote.
+        (cluster.get_data_directory(3) / "signing").unlink()
+        cluster.start_nodes(3)
+        wait_for_round(cluster, 3, 40)
+        cluster.stop_processes(3, 0, 1)
+        for index in range(3):
+            for name in ("signing", "disputed-block", "proposals", "lost-proposals"):
+                (cluster.get_data_directory(index) / name).unlink(missing_ok=True)
+        cluster.start_nodes(0, 1, 2)
+        rejoin_until_progress(cluster, range(3))
+        cluster.start_nodes(3)
+        cluster.wait_until_voting(3)
+        with check_regression():
+            assert not poll_until(lambda: list_evidence(cluster, 1), 10), list_evidence(cluster, 1)
