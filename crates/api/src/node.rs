@@ -32,6 +32,10 @@ pub trait NodeHandle: Send + Sync + 'static {
     fn is_searching_state(&self) -> bool {
         false
     }
+    /// Whether the node runs no replica until it reaches a trusted header that it stores.
+    fn is_below_stored_header(&self) -> bool {
+        false
+    }
     /// `Some` while state sync runs.
     fn get_sync_progress(&self) -> Option<SyncProgress>;
     /// `None` until it exists. May become `None` or another Ledger (state sync).

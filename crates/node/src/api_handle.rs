@@ -49,6 +49,10 @@ impl NodeHandle for Node {
         phase == Some(SyncPhase::Discovering) && self.status.read().is_none()
     }
 
+    fn is_below_stored_header(&self) -> bool {
+        self.ledger.read().is_none() && self.sync_source.read().is_some()
+    }
+
     fn get_sync_progress(&self) -> Option<SyncProgress> {
         let progress = self.sync_progress.lock().as_ref()?.borrow().clone();
         let phase = match progress.phase {

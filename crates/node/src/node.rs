@@ -43,7 +43,7 @@ pub struct Node {
     pub runtime: tokio::runtime::Handle,
     pub ledger: RwLock<Option<Arc<Ledger>>>,
     pub archive: Option<crate::archive::NodeArchive>,
-    /// Serves `ledger` to peers.
+    /// Serves `ledger` to peers. Before that is set, serves the blocks below a stored trusted header.
     pub sync_source: RwLock<Option<Arc<qledger_sync::Server>>>,
     /// The replica's latest snapshot and when it was taken. `None` while no replica runs.
     pub status: RwLock<Option<(Arc<ReplicaStatus>, Instant)>>,

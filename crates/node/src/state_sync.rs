@@ -20,6 +20,8 @@ use crate::inbox::Input;
 use crate::node::Node;
 
 const DAMAGE_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// Block sync is preferred while it advances, because opening the ledger again restarts the replica.
+const REPLAY_STALL_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_STATE_THREAD_COUNT: usize = 4;
 const SYNC_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 /// A node without a state tries its own files again after this time without a verified chunk from a peer.
@@ -67,13 +69,13 @@ fn build_ledger_options(node: &Arc<Node>) -> LedgerOptions {
 /// Returns only with a fatal error.
 pub async fn supervise_ledger(node: &Arc<Node>) -> Result<Infallible> {
     let mut opened = open_ledger(node).await?;
-    // Repeats whenever the state is damaged.
+    // Repeats whenever the state is damaged, or a replay can resume.
     loop {
         let ledger = establish_trust(node, opened).await?;
         let starting_point = StartingPoint::new(node, ledger.as_deref())?;
         let mut ledger = match ledger {
             Some(ledger) => ledger,
-            None => match fetch_or_recover(node, fetch_first_snapshot(node)).await? {
+            None => match fetch_or_recover(node, fetch_first_snapshot(node, node)).await? {
                 FetchOutcome::Fetched(snapshot) => {
                     let snapshot = snapshot?;
                     confirm_stored_history(node, &snapshot, None, None).await?;
@@ -169,10 +171,23 @@ async fn wait_for_state_damage(ledger: &Ledger) {
     tracing::error!(path = %checkpoint.get_path().display(), "the checkpoint is damaged; rebuilding the state");
 }
 
-async fn fetch_first_snapshot(node: &Arc<Node>) -> Result<Snapshot> {
+/// Returns once the head has stalled below a stored block. No peer may have reached that block, if all had damage.
+async fn wait_for_resumable_replay(ledger: &Arc<Ledger>) {
+    loop {
+        let (ledger, height) = (Arc::clone(ledger), ledger.get_height());
+        tokio::time::sleep(REPLAY_STALL_TIMEOUT).await;
+        if ledger.get_height() == height
+            && matches!(spawn_blocking(move || ledger.can_resume_replay()).await, Ok(Ok(true)))
+        {
+            return tracing::info!(height, "opening the ledger again to replay the stored blocks above a filled gap");
+        }
+    }
+}
+
+async fn fetch_first_snapshot(node: &Arc<Node>, transport: &Arc<impl Transport>) -> Result<Snapshot> {
     tracing::info!("the data directory holds no usable state; fetching one from peers");
     loop {
-        if let Some(snapshot) = fetch_snapshot(node, node.clone(), None).await? {
+        if let Some(snapshot) = fetch_snapshot(node, transport.clone(), None).await? {
             return Ok(snapshot);
         }
         tokio::time::sleep(SYNC_RETRY_INTERVAL).await;
@@ -180,7 +195,7 @@ async fn fetch_first_snapshot(node: &Arc<Node>) -> Result<Snapshot> {
 }
 
 /// Runs a replica on `ledger`, also during the download of a later state. Returns once both are closed, with
-/// that state, or with `None` if the ledger's own is damaged.
+/// that state, or with `None` if the ledger must be opened again.
 async fn run_until_replaced(
     node: &Arc<Node>,
     ledger: Arc<Ledger>,
@@ -198,6 +213,7 @@ async fn run_until_replaced(
     let snapshot = tokio::select! {
         snapshot = fetch_later_snapshot(node, &ledger, commands) => Some(snapshot?),
         () = wait_for_state_damage(&ledger) => None,
+        () = wait_for_resumable_replay(&ledger) => None,
         Err(error) = starting_point.watch_conflicts(node, &ledger) => return Err(error),
         Err(error) = trust::watch_archive_links(node, &ledger) => return Err(error),
         _ = backfill => anyhow::bail!("backfill stopped"),

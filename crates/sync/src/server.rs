@@ -9,7 +9,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use qledger_state::Checkpoint;
 use qledger_storage::{Ledger, ServedCheckpoint, StorageError};
-use qledger_types::{Batch, Hash, Height, PublicKey, encode};
+use qledger_types::{Batch, CertifiedHeader, Hash, Height, PublicKey, encode};
 use tokio::time::Instant;
 
 use crate::block_ranges::BlockCache;
@@ -32,11 +32,18 @@ pub struct Server {
     /// The checkpoint that each peer has read last, with the time of that request.
     leases: Mutex<BTreeMap<PublicKey, (ServedCheckpoint, Instant)>>,
     blocks: BlockCache,
+    unreached_header: Option<CertifiedHeader>,
 }
 
 impl Server {
     pub fn new(ledger: Arc<Ledger>) -> Self {
-        Self { ledger, leases: Mutex::default(), blocks: BlockCache::default() }
+        Self { ledger, leases: Mutex::default(), blocks: BlockCache::default(), unreached_header: None }
+    }
+
+    /// For a ledger that stores its trusted `header`, but has not reached it (Y11). Serves only that header and blocks,
+    /// because peers would take other answers as a confirmation of the ledger's history.
+    pub fn from_unreached_header(ledger: Arc<Ledger>, header: CertifiedHeader) -> Self {
+        Self { unreached_header: Some(header), ..Self::new(ledger) }
     }
 
     /// Reads the disk, so call it from a bounded pool of blocking threads. Errors are encoded in the response.
@@ -76,6 +83,16 @@ impl Server {
 
     fn build_response(&self, peer: PublicKey, request: Request) -> Result<Option<Vec<u8>>, StorageError> {
         let wrap_payload = |payload: &[u8]| encode_response(Status::Found, payload);
+        if let Some(certified) = &self.unreached_header {
+            match request {
+                Request::Block { .. } => {}
+                Request::Header { height } if height == certified.header.height => {
+                    return Ok(Some(wrap_payload(&encode(certified))));
+                }
+                Request::Offers { .. } => return Ok(Some(wrap_payload(&encode(&Vec::<Offer>::new())))),
+                _ => return Ok(None),
+            }
+        }
         let payload = match request {
             Request::Block { height, index } => {
                 self.blocks.read_range(height, index, || self.ledger.read_encoded_block(height))?

@@ -120,12 +120,15 @@ impl<T: Transport> TrustedPeers<T> {
 
     async fn fetch_header(&self, peer: PublicKey) -> Result<Option<Header>, Failure> {
         let fetch_payload = |request| request_payload(&*self.transport, peer, request, QUERY_TIMEOUT_MS);
-        let Some(header) = &self.epoch_end else {
-            let payload = fetch_payload(Request::Header { height: self.trusted.height }).await?;
-            return Ok(Some(decode_payload::<CertifiedHeader>(&payload)?.header));
-        };
-        let payload = fetch_payload(Request::Digest { max_height: 0, max_epoch: header.membership_epoch + 1 }).await?;
-        Ok((decode_payload::<HistoryDigest>(&payload)?.epoch_hash == self.trusted.block_hash).then(|| header.clone()))
+        if let Some(header) = &self.epoch_end
+            && let Ok(payload) =
+                fetch_payload(Request::Digest { max_height: 0, max_epoch: header.membership_epoch + 1 }).await
+            && decode_payload::<HistoryDigest>(&payload)?.epoch_hash == self.trusted.block_hash
+        {
+            return Ok(Some(header.clone()));
+        }
+        let payload = fetch_payload(Request::Header { height: self.trusted.height }).await?;
+        Ok(Some(decode_payload::<CertifiedHeader>(&payload)?.header))
     }
 
     async fn query_peer(&self, peer: PublicKey) {

@@ -28,6 +28,8 @@ const REVOKED_SWAP_MESSAGE: &str = "the validator runs its former implementation
                                     replaced before a block recorded its swap. Run `qledger swap` with the new key";
 const STANDBY_MESSAGE: &str =
     "the node is a standby: its signer serves another node, and refuses this one until that node stops";
+const MISSING_BLOCKS_MESSAGE: &str = "this node lacks blocks below a key rotation or its trusted header, and waits for a \
+    peer to supply them or a later state. Start the other nodes";
 const NO_STATE_MESSAGE: &str = "the node has no usable state, and no peer has offered a certified checkpoint yet. If that lasts, start a \
                                 node that has one, or restore a backup as docs/storage.md describes";
 
@@ -114,6 +116,7 @@ impl Context {
         let Some(assessment) = assessment.filter(|assessment| assessment.reachable_stake > 0) else {
             return (!self.node.has_peer())
                 .then(|| NO_PEER_MESSAGE.into())
+                .or_else(|| self.node.is_below_stored_header().then(|| MISSING_BLOCKS_MESSAGE.into()))
                 .or_else(|| self.node.is_searching_state().then(|| NO_STATE_MESSAGE.into()));
         };
         let error = assessment.voting_error.map(ApiError::from).or(assessment.check_following().err());

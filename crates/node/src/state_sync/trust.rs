@@ -8,10 +8,13 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use qledger_storage::{
     Archive, Ledger, RemoteHistory, SEGMENT_HEIGHTS, Snapshot, StorageError, read_stored_transitions,
 };
-use qledger_sync::{Conflict, ConflictKind, Transport, TrustedPeers, has_former_keys};
+use qledger_sync::{Conflict, ConflictKind, Server, Transport, TrustedPeers, has_former_keys};
 use qledger_types::{ChainVerifier, Header, Height, MembershipTransition, TrustedHeader};
 
-use super::{FetchOutcome, fetch_or_recover, fetch_snapshot, install_snapshot, open_ledger, wait_for_state_damage};
+use super::{
+    FetchOutcome, fetch_first_snapshot, fetch_or_recover, fetch_snapshot, install_snapshot, open_ledger,
+    wait_for_state_damage,
+};
 use crate::node::Node;
 
 /// The last `trusted_header` that the data directory was found to contain. Its block may be pruned since.
@@ -103,6 +106,7 @@ pub async fn establish_trust(node: &Arc<Node>, mut ledger: Option<Arc<Ledger>>) 
             ledger = reach_header(node, &peers, trusted, ledger, is_exempt) => ledger?,
             never = peers.run_discovery() => match never {},
         });
+        *node.sync_source.write() = None;
         has_reached_header = true;
     }
     configured.iter().try_for_each(|trusted| write_marker(node, CONFIRMED_FILE_NAME, trusted))?;
@@ -309,12 +313,14 @@ async fn reach_header(
     is_exempt: bool,
 ) -> Result<Arc<Ledger>> {
     ledger.iter().for_each(|ledger| node.connect_validators(&ledger.get_head().tip.registry.membership));
+    serve_stored_blocks(node, ledger.as_ref(), trusted)?;
     let header = wait_for_trusted_header(peers, trusted).await;
     let head_time_ms = ledger.as_ref().map_or(0, |ledger| ledger.get_head().tip.time_ms);
     ensure!(is_exempt || is_recent(node, header.time_ms.max(head_time_ms)), build_age_error(node, header.height));
     let verifier = Arc::new(ChainVerifier(node.chain_id));
     let is_fatal = |conflict: &Conflict| conflict.kind != ConflictKind::FormerKeys;
     loop {
+        serve_stored_blocks(node, ledger.as_ref(), trusted)?;
         match ledger {
             Some(ledger) if ledger.get_height() >= trusted.height => {
                 while !qledger_sync::contains_header(&ledger, header)? {
@@ -337,13 +343,31 @@ async fn reach_header(
     }
 }
 
+/// Nodes that all have a damaged block below `trusted` would otherwise wait for each other.
+fn serve_stored_blocks(node: &Node, ledger: Option<&Arc<Ledger>>, trusted: TrustedHeader) -> Result<()> {
+    let stored = ledger.map_or(Ok(None), |ledger| ledger.read_stored_header(trusted.height))?;
+    let stored = stored.filter(|certified| certified.header.compute_hash() == trusted.block_hash);
+    let server = ledger.zip(stored).map(|(ledger, header)| Server::from_unreached_header(ledger.clone(), header));
+    *node.sync_source.write() = server.map(Arc::new);
+    Ok(())
+}
+
 /// Installs a later state or commits blocks. Pauses if it can do neither.
 async fn advance_ledger(
     node: &Arc<Node>,
     peers: &Arc<TrustedPeers<Node>>,
     ledger: Option<Arc<Ledger>>,
 ) -> Result<Option<Arc<Ledger>>> {
-    if let Some(snapshot) = fetch_snapshot(node, peers.clone(), ledger.as_ref()).await? {
+    let snapshot = match &ledger {
+        Some(ledger) => fetch_snapshot(node, peers.clone(), Some(ledger)).await?,
+        // A peer that holds the header may have no state to offer.
+        None => match fetch_or_recover(node, fetch_first_snapshot(node, peers)).await? {
+            FetchOutcome::Fetched(snapshot) => Some(snapshot?),
+            FetchOutcome::Recovered(ledger) => return Ok(Some(ledger)),
+        },
+    };
+    if let Some(snapshot) = snapshot {
+        *node.sync_source.write() = None;
         let closed = ledger.clone();
         tokio::task::spawn_blocking(move || closed.iter().for_each(|ledger| ledger.flush_and_stop())).await?;
         confirm_stored_history(node, &snapshot, ledger.and_then(|ledger| get_tip_header(&ledger)), None).await?;
@@ -357,16 +381,22 @@ async fn advance_ledger(
     for peer in peers.list_peers() {
         tokio::select! {
             result = peers.commit_blocks(peer, &ledger) => result?,
-            () = wait_for_state_damage(&ledger) => {
-                ledger.flush_and_stop();
-                return open_ledger(node).await;
-            }
+            () = wait_for_state_damage(&ledger) => return reopen_ledger(node, &ledger).await,
         }
     }
     if ledger.get_height() == height {
+        if ledger.can_resume_replay()? {
+            return reopen_ledger(node, &ledger).await;
+        }
         tokio::time::sleep(RETRY_INTERVAL).await;
     }
     Ok(Some(ledger))
+}
+
+async fn reopen_ledger(node: &Arc<Node>, ledger: &Ledger) -> Result<Option<Arc<Ledger>>> {
+    *node.sync_source.write() = None;
+    ledger.flush_and_stop();
+    open_ledger(node).await
 }
 
 /// What the node knew without its peers' help when it started.

@@ -130,6 +130,8 @@ struct Shared {
     state: Arc<CertifiedState>,
     /// Set once damage has failed a commit or a checkpoint. Later commits are discarded.
     is_state_damaged: AtomicBool,
+    /// The heights whose blocks were stored when the ledger opened.
+    initial_heights: RangeSet<Height>,
     /// The published head: what clients may see.
     head: Mutex<Arc<Head>>,
     head_changed: Condvar,

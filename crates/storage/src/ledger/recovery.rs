@@ -322,6 +322,19 @@ impl Ledger {
         Self::start_threads(stores, recovered?)
     }
 
+    /// Whether opening the ledger again would advance it: the gap that ended its replay is filled, and the next block is
+    /// intact. May read the disk.
+    pub fn can_resume_replay(&self) -> Result<bool> {
+        let height = self.get_height() + 1;
+        Ok(self.shared.initial_heights.contains(&height) && self.shared.stores.blocks.read_block(height)?.is_some())
+    }
+
+    /// The header of a stored block, also above the head. Reads the disk.
+    pub fn read_stored_header(&self, height: Height) -> Result<Option<CertifiedHeader>> {
+        let Some(summary) = self.shared.stores.blocks.read_summary(height)? else { return Ok(None) };
+        Ok(Some(CertifiedHeader { header: summary.block.header.clone(), certificate: summary.certificate }))
+    }
+
     fn start_threads(stores: Stores, recovered: Recovered) -> Result<Arc<Self>> {
         let Recovered { head, state, checkpointer, unexpired_ids } = recovered;
         stores.checkpoints.remove_unlisted_files()?;
@@ -339,6 +352,7 @@ impl Ledger {
             cache: Mutex::new(ByteCache::new(options.settings.block_cache_bytes)),
             height: watch::Sender::new(tip.height),
             retention_floor: stores.compute_retention_floor(tip.height).into(),
+            initial_heights: stores.blocks.get_coverage().stored,
             head: Mutex::new(head),
             state,
             is_state_damaged: false.into(),
