@@ -8,7 +8,7 @@ A model tester found it on 04284e4.
 
 **Fix.** If a block fails where the store has two histories, it audits the ancestors of the store's last block. The network or the trusted header still confirms the result.
 
-**Cost.** Such an audit reads the store up to three times, and is one range without parallel jobs. It still fails while the abandoned branch is the longer one, or if
-`--from-height` or `--to-height` selects that branch. Speed was not measured.
+**Cost.** Such an audit reads the store up to three times, and is one range without parallel jobs. Speed was not measured.
+[Bug 929](929-audit-selects-abandoned-branch-of-equal-length.md) fixed the case of a longer abandoned branch.
 
 **Test.** `test_bug_809_*`. The one in `testing/regressions` failed on 04284e4.

@@ -5,7 +5,7 @@ import shutil
 from cluster import Cluster
 from cluster_operations import build_fork
 from polling import wait_for_value
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 
 def test_bug_809_store_audit_passes_the_kept_branch():
@@ -26,7 +26,6 @@ def test_bug_809_store_audit_passes_the_kept_branch():
                 assert result.returncode == 0, result.stderr
 
 
-@mark_known_bug(809)
 def test_bug_809_store_audit_passes_a_kept_branch_that_is_the_shorter_one():
     with Cluster(interval_ms=50) as cluster:
         (cluster.directory / "store").mkdir()

@@ -151,7 +151,14 @@ impl ArchiveListing {
         Ok(self.find_block(height, |hash| hash != first.block.header.compute_hash())?.is_some())
     }
 
-    /// Extends `branch`, the ancestors of the store's last block, down to `first_height`. Returns false if one is missing.
+    /// A branch of only that block. `None` if the store has no intact copy.
+    pub fn find_branch(&mut self, height: Height, block_hash: Hash) -> Result<Option<Branch>> {
+        let pack = self.find_block(height, |hash| hash == block_hash)?.and(self.cached_pack);
+        Ok(pack.map(|pack| Branch([(height..height + 1, pack)].into_iter().collect())))
+    }
+
+    /// Extends `branch` down to `first_height`, from the store's last block if it is empty. Returns false if an ancestor
+    /// is missing.
     pub fn trace_longest_branch(&mut self, first_height: Height) -> Result<bool> {
         let (last_height, mut expected_hash) = match self.branch.0.first_range_value() {
             Some((heights, _)) => (heights.start - 1, self.read_parent_hash(heights.start)?),

@@ -67,13 +67,18 @@ fn confirm_later_header(
     certified: &CertifiedHeader,
 ) -> Result<Option<VerifiedHeader>> {
     // The trusted header does not vouch for these answers, so they must not enter the stored state.
-    let (connection, state) = (network.build_connection_options()?, StateLocation::Memory);
-    let options = ClientOptions { connection, timeout: NODE_TIMEOUT, state, ..Default::default() };
-    let client = Client::new(genesis.clone(), &network.list_urls()?, options)?;
+    let client = build_stateless_client(network, genesis)?;
     match run_async(async { Ok(client.confirm_header(certified).await) })? {
         Err(error) if !error.is_fatal() && client.get_verified_height() == 0 => Ok(None),
         result => Ok(Some(result?)),
     }
+}
+
+/// A client of the listed nodes that neither reads nor writes the stored state.
+pub fn build_stateless_client(network: &NetworkArguments, genesis: &Genesis) -> Result<Client> {
+    let (connection, state) = (network.build_connection_options()?, StateLocation::Memory);
+    let options = ClientOptions { connection, timeout: NODE_TIMEOUT, state, ..Default::default() };
+    Ok(Client::new(genesis.clone(), &network.list_urls()?, options)?)
 }
 
 fn confirm_with_stored_header(genesis: &Genesis, certified: &CertifiedHeader) -> Result<VerifiedHeader> {

@@ -1,5 +1,6 @@
 //! `qledger audit`: splits the history at checkpoints, audits the ranges, and checks that they form one chain.
 
+mod branch;
 mod checks;
 mod progress;
 mod source;
@@ -78,8 +79,10 @@ struct Auditor {
 pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
     let genesis = arguments.network.load_genesis()?;
     let chain_id = genesis.compute_chain_id();
-    let source = Source::open(&arguments.source, chain_id)?;
+    let mut source = Source::open(&arguments.source, chain_id)?;
     let last_height = arguments.to_height.or(source.find_last_height()?).context("the archive holds no block")?;
+    let (last_height, branch) = branch::select_branch(&arguments, &genesis, &mut source, last_height)?
+        .unwrap_or((last_height, Default::default()));
     let from_height = arguments.from_height;
     ensure!(from_height <= last_height, "--from-height is {from_height}, above the last height {last_height}");
     let mut bounds = source.list_checkpoint_heights()?;
@@ -105,7 +108,7 @@ pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
         progress,
         failure: OnceLock::new(),
         failed_height: OnceLock::new(),
-        branch: Default::default(),
+        branch,
     };
     let (reports, trusted_header) =
         auditor.audit_history(auditor.bounds.clone()).or_else(|error| auditor.audit_longest_branch(error))?;
