@@ -9,13 +9,13 @@ from polling import wait_for_value
 from proxies import start_server
 
 
-def start_refusing_server(cluster: Cluster, status: int, paths: list[str]) -> str:
-    """Return the URL of a server that answers `status` to every request, and appends its path to `paths`."""
+def start_refusing_server(cluster: Cluster, status: int, paths: list[str], head_status: int | None = None) -> str:
+    """Return the URL of a server that answers `status` (`head_status` to HEAD), and appends each path to `paths`."""
 
     class Handler(http.server.BaseHTTPRequestHandler):
         def refuse_request(self) -> None:
             paths.append(self.path)
-            self.send_error(status)
+            self.send_error(head_status if head_status and self.command == "HEAD" else status)
 
         do_GET = do_HEAD = do_PUT = refuse_request  # noqa: N815
 
@@ -52,6 +52,15 @@ def test_bug_917_node_check_fails_on_a_denial_and_warns_of_an_outage_and_of_expo
         output = cluster.run_command(command_line)
         assert "has mode 0644" in output
         assert "cannot archive until archive_store answers" in output
+
+
+def test_bug_932_node_check_fails_on_a_denied_listing_and_on_an_absent_bucket():
+    with Cluster() as cluster:
+        for status, expected_message in [(403, "archive_store denies access"), (404, "bucket does not exist")]:
+            configure_bucket(cluster, start_refusing_server(cluster, status, [], head_status=404))
+            result = cluster.try_command("node check --config=nodes/0/node.toml")
+            assert result.returncode == 1
+            assert expected_message in result.stderr
 
 
 def test_bug_917_only_a_set_group_id_store_is_shared_with_its_group():

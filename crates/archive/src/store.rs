@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use borsh::BorshDeserialize;
 use bytes::Bytes;
-use futures_util::TryStreamExt;
+use futures_util::{TryFutureExt, TryStreamExt};
+use object_store::Error::{PermissionDenied, Unauthenticated};
 use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
@@ -103,15 +104,27 @@ async fn share_with_group(directory: &std::path::Path, path: &std::path::Path) -
     Ok(())
 }
 
-/// Fails if the store denies this user or key. Returns a warning for an outage, in which a node starts. Writes nothing.
+/// Fails if the store denies this user or key, or lacks the bucket. Returns a warning for an outage, in which a node
+/// starts. Writes nothing.
 pub fn check_store_access(config: &ArchiveConfig, chain_id: &Hash) -> anyhow::Result<Option<String>> {
     let store = Store::open(config, chain_id)?;
-    let Err(error) = wait_for_future(limit_duration(ACCESS_CHECK_TIMEOUT, store.request_names(CATALOG_DIRECTORY)))
-    else {
-        return Ok(None);
-    };
-    let is_denied = wait_for_future(limit_duration(ACCESS_CHECK_TIMEOUT, async { Ok(store.is_access_denied().await) }));
-    anyhow::ensure!(!is_denied.unwrap_or(false), "archive_store denies access: {error}");
+    let (path, mut is_denied) = (CATALOG_DIRECTORY.into(), false);
+    let listing = store.objects.list_with_delimiter(Some(&path));
+    let listing =
+        listing.inspect_err(|error| is_denied = matches!(error, PermissionDenied { .. } | Unauthenticated { .. }));
+    let error =
+        match wait_for_future(limit_duration(ACCESS_CHECK_TIMEOUT, store.send_request(CATALOG_DIRECTORY, listing))) {
+            Ok(_) => return Ok(None),
+            Err(ArchiveError::Damaged(_)) if config.s3.is_some() => {
+                anyhow::bail!("archive_store.s3.bucket does not exist at that endpoint")
+            }
+            Err(error) => error,
+        };
+    let check_directory = limit_duration(ACCESS_CHECK_TIMEOUT, async { Ok(store.is_directory_denied().await) });
+    anyhow::ensure!(
+        !is_denied && !wait_for_future(check_directory).unwrap_or(false),
+        "archive_store denies access: {error}"
+    );
     Ok(Some(format!("the node cannot archive until archive_store answers: {error}")))
 }
 
@@ -202,13 +215,9 @@ impl Store {
         !matches!(result, Err(ArchiveError::Unavailable(_)))
     }
 
-    /// The error of a listing does not tell a denial from an outage.
-    async fn is_access_denied(&self) -> bool {
-        use object_store::Error::{PermissionDenied, Unauthenticated};
-        let Some(directory) = &self.directory else {
-            let result = self.objects.head(&PROBE_NAME.into()).await;
-            return matches!(result, Err(PermissionDenied { .. } | Unauthenticated { .. }));
-        };
+    /// The error of a directory's listing does not tell a denial from an outage.
+    async fn is_directory_denied(&self) -> bool {
+        let Some(directory) = &self.directory else { return false };
         let result = tokio::fs::read_dir(directory.join(&self.prefix).join(CATALOG_DIRECTORY)).await;
         result.is_err_and(|error| error.kind() == std::io::ErrorKind::PermissionDenied)
     }
