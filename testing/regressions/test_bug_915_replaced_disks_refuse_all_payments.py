@@ -51,3 +51,16 @@ def test_bug_915_unavailable_payment_ids_are_reported():
         assert poll_until(lambda: "lacks payment ids" in str(cluster.get_status(3, "problem")), 150)
         assert [cluster.get_metric(index, "payment_ids_missing") for index in cluster.indexes] == [0, 0, 0, 1]
         assert cluster.is_ready(3)
+
+
+def test_bug_934_payment_ids_are_missing_until_an_emptied_node_has_caught_up():
+    with Cluster(interval_ms=50) as cluster:
+        cluster.start_network()
+        cluster.wait_for_height(10, *cluster.indexes)
+        cluster.stop_processes(*cluster.indexes)
+        shutil.rmtree(cluster.get_data_directory(3))
+        cluster.start_nodes(3)
+        wait_for_value(lambda: cluster.get_metric(3, "height") == 0)
+        assert cluster.get_metric(3, "payment_ids_missing") == 1
+        cluster.start_nodes(0, 1, 2)
+        wait_for_value(lambda: cluster.get_metric(3, "payment_ids_missing") == 0)

@@ -82,6 +82,10 @@ pub fn render_status(node: &Node) -> String {
     }
     scrape.add_gauge("uptime_seconds", "Time since the node started", node.metrics.start_time.elapsed().as_secs_f64());
     add_disk_gauges(&mut scrape, &node.config.data_dir);
+    // A ledger knows only of the gaps below its head.
+    let has_gap = !assessed.is_some_and(|(_, status)| status.is_caught_up)
+        || node.get_ledger().is_none_or(|ledger| ledger.get_payment_gap_duration().is_some());
+    scrape.add_gauge("payment_ids_missing", "1 while payment ids of the last day may be missing", has_gap.into());
     if let Some(ledger) = node.get_ledger() {
         let storage = ledger.get_statistics();
         scrape.add_gauge("height", "The last durable height", ledger.get_height() as f64);
@@ -90,8 +94,6 @@ pub fn render_status(node: &Node) -> String {
         scrape.add_gauge("missing_blocks", "Retained heights without a block", storage.missing_block_count as f64);
         scrape.add_gauge("unfetched_blocks", "Blocks that backfill must fetch", storage.unfetched_block_count as f64);
         scrape.add_gauge("incomplete_blocks", "Blocks with missing batches", storage.incomplete_block_count as f64);
-        let has_gap = ledger.get_payment_gap_duration().is_some();
-        scrape.add_gauge("payment_ids_missing", "1 while payment ids of the last day are missing", has_gap.into());
         scrape.add_counter("damaged_records", "Stored records that failed a checksum", storage.damaged_record_count);
         scrape.add_counter("scrubbed_bytes", "Bytes that the background scrub verified", storage.scrubbed_bytes);
     }
