@@ -27,15 +27,20 @@ def test_bug_895_node_stops_at_an_archived_false_history(true_height, lost_direc
         add_observer(cluster, OBSERVER)
         settings = build_archive_settings(cluster.directory / "store", 1)
         cluster.configure_nodes(settings | {"storage.checkpoint_interval": 1}, OBSERVER)
+        if true_height > 256:
+            # Otherwise block sync, which runs beside the state sync, can reach the false history first.
+            cluster.configure_nodes({"storage.checkpoint_interval": 1, "storage.retain_heights": 64})
         cluster.start_network()
         if true_height > 256:
             for index in cluster.indexes:
                 rotate_validator_key(cluster, index)
         cluster.wait_for_height(true_height, 0)
+        if true_height > 256:
+            cluster.wait_for_pruning(1, *cluster.indexes)
         false_height = cluster.get_height(0) + 200
         cluster.stop_processes(*cluster.indexes)
 
-        cluster.configure_nodes({"key_path": "validator.key", "data_dir": "false-data"})
+        cluster.configure_nodes({"key_path": "validator.key", "data_dir": "false-data", "storage.retain_heights": None})
         cluster.start_nodes(OBSERVER)
         cluster.start_network()
         cluster.wait_for_pruning(false_height, OBSERVER)
