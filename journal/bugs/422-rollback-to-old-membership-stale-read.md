@@ -10,8 +10,10 @@
 |---|---|
 | Wait longer for the absent validator | It may be dead in the first run |
 | Refuse after a long downtime, until a `rejoin` | Both runs have the same downtime, so every long outage would need operators, against P4 |
+| Refuse only reads until every validator has answered | The three still fork, and in the first run a dead validator would end all reads |
+| Delete the old keys at a change of stake | The snapshot holds them |
 | Limit the stake change per epoch | It only lengthens the second run |
 
 Only state outside the snapshot separates the runs: a remote signer, the deletion of `signing` that the guide requires, or a client's stored header. The fault model now states that the budget applies to the snapshot's membership.
 
-**Test.** `testing/regressions/test_bug_422_rollback_to_old_membership_stale_read.py`, an expected failure.
+**Test.** `testing/regressions/test_bug_422_rollback_to_old_membership_stale_read.py`, an expected failure. Its two other cases pass: the deleted record, and a remote signer for the 62% validator.

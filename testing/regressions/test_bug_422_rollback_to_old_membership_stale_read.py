@@ -2,16 +2,21 @@
 
 import shutil
 
+import pytest
+
 from cluster import Cluster
-from polling import poll_until
+from cluster_operations import configure_remote_signer
+from polling import poll_until, wait_for_value
 from regression import check_regression, mark_known_bug
 
 RESTORED_INDEXES = (0, 2, 3)
 
 
-@mark_known_bug(422)
-def test_bug_422_rolled_back_minority_confirms_no_stale_read():
+@pytest.mark.parametrize("remedy", [pytest.param(None, marks=mark_known_bug(422)), "deleted_record", "remote_signer"])
+def test_bug_422_rolled_back_minority_confirms_no_stale_read(remedy):
     with Cluster(interval_ms=100) as cluster:
+        if remedy == "remote_signer":
+            cluster.start_process("signer", *configure_remote_signer(cluster, cluster.reserve_address(), 0))
         cluster.start_network()
         cluster.wait_for_blocks(0, 5)
         cluster.stop_processes(*cluster.indexes)
@@ -29,7 +34,10 @@ def test_bug_422_rolled_back_minority_confirms_no_stale_read():
         for directory in directories:
             shutil.rmtree(directory)
             directory.with_name("snapshot").rename(directory)
+            if remedy == "deleted_record":
+                (directory / "signing").unlink()
         cluster.start_nodes(*RESTORED_INDEXES)
+        wait_for_value(lambda: all(map(cluster.get_height, RESTORED_INDEXES)))
         account = poll_until(lambda: cluster.get_json(0, "/v1/accounts/2"), 15)
         with check_regression():
             assert not account or account["height"] >= confirmed_height

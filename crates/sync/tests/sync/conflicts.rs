@@ -111,3 +111,24 @@ async fn only_the_history_with_the_trusted_header_is_followed_and_accepted() {
         assert_eq!(ledgers.each_ref().map(|ledger| contains_header(ledger, header).unwrap()), [true, false]);
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue 911")]
+async fn test_bug_911_peer_that_relays_the_trusted_header_supplies_no_false_block() {
+    let (chain, fork) = (TestChain::new(8), TestChain::with_seed(8, STATIC_SEED));
+    let [true_responder, false_responder] =
+        [&chain.open_server(8).await, &fork.open_server(8).await].map(build_honest_responder);
+    let relay: Responder = Arc::new(move |request| match request {
+        Request::Header { height: 6 } => true_responder(request),
+        _ => false_responder(request),
+    });
+    let header = chain.get_entry(6).finalized.block.header.clone();
+    let peers = TrustedPeers::from_epoch_end(MockTransport::new([relay]), header);
+    tokio::select! {
+        _ = peers.wait_for_header() => {}
+        never = peers.run_discovery() => match never {},
+    }
+    let ledger = chain.open_ledger(0).await;
+    peers.commit_blocks(peers.list_peers()[0], &ledger).await.unwrap();
+    assert_eq!(ledger.get_height(), 0, "known issue 911");
+}
