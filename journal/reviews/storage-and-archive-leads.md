@@ -30,3 +30,6 @@ Model testers listed these from reading 04284e4. Each was compared with the curr
 | The only copy of an unfinalized batch is damaged | Bugs 407, 862 and 902 |
 | The store's umask, `http_proxy`, and the mode of the credentials file | Bug 917 |
 | A stale `download/checkpoint.partial` | It neither loses nor misstates history, and was not examined |
+| Damage during a replay ends the node; `audit` of a data directory ignores `--from-height` | Bug 883 |
+| A resend of archived bytes is answered with `unknown` | It is a refusal (AR7). docs/api.md promises the original result only from a block on the node's disk |
+| Postings keep only 24 bits of a height | Refuted by reading: they are decoded relative to the first height of a run, which spans fewer |

@@ -5,6 +5,7 @@ Each answer must be a refusal or that of node 0. At the end, each node must hold
 """
 
 import json
+import os
 import random
 import shutil
 from functools import partial
@@ -14,7 +15,7 @@ from cluster_operations import build_archive_settings, start_network_in_the_past
 from history_answers import REFUSALS, check_answers, list_paths
 from polling import poll_until, wait_for_value
 
-SEED = 34
+SEED = int(os.environ.get("QLEDGER_HISTORY_SEED", "34"))
 ACCOUNT_COUNT = 16
 RETAIN_HEIGHTS = 256
 FAULTS = [(3, "restore"), (3, "replace"), (3, "damage"), (3, "catalog"), (2, "restore"), (2, "replace"), (2, "damage")]
