@@ -184,12 +184,12 @@ impl Lifetimes {
         }
     }
 
-    /// The height that the payment lookup must have reached for `body`. Under rule version 2, any block up to its
-    /// `unused_through` may have settled its reference in a body of version 1, which consensus does not match.
+    /// The height that the payment lookup must have reached for `body`. A block up to its `unused_through` may have
+    /// settled its reference in a body of version 1, or before a window that a missed change has shortened.
     fn compute_required_height(&self, body: &TransactionBody) -> Height {
         let (first_height, expiry) = body.list_heights().into_inner();
         let is_executable = expiry <= self.height + Height::from(self.max_lifetime.unwrap_or(0));
-        if self.rule_version == 2 && body.is_unique() && is_executable { first_height.saturating_sub(1) } else { 0 }
+        if body.is_unique() && is_executable { first_height.saturating_sub(1) } else { 0 }
     }
 
     /// Refuses an unexpired body that a block would skip (E7, V12, V28, V29), or that would expire behind the backlog.

@@ -172,7 +172,16 @@ async fn test_bug_102_waiver_covers_no_block_after_unused_through() {
 
 #[tokio::test]
 async fn test_bug_103_node_below_unused_through_admits_nothing() {
-    let node = TestNode::with_rules(Rules { version: 2, ..Rules::default() });
+    check_admission_waits_for_unused_through(2).await;
+}
+
+#[tokio::test]
+async fn test_bug_924_node_below_unused_through_admits_nothing_under_rule_version_3() {
+    check_admission_waits_for_unused_through(3).await;
+}
+
+async fn check_admission_waits_for_unused_through(version: u16) {
+    let node = TestNode::with_rules(Rules { version, ..Rules::default() });
     let api = node.serve_with_limits(qledger_api::Limits { min_height_timeout_ms: 1, ..Default::default() }).await;
     let retry = [sign_transfer_after(&node, 1, 2)];
     node.finalize_empty_blocks(1).await;
