@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, HashSet};
 use axum::http::HeaderMap;
 use axum::http::header::{ACCEPT, USER_AGENT};
 use qledger_schema::{ErrorCode, PaymentStatus, ROW_MARKER_BITS};
-use qledger_storage::Ledger;
-use qledger_types::{Transaction, TransactionKind};
+use qledger_storage::{Ledger, Outcome};
+use qledger_types::{Height, Transaction, TransactionKind};
 
 use super::build_history_error;
 use crate::error::{ApiError, ApiResult};
@@ -22,10 +22,44 @@ pub fn is_earlier_client(headers: &HeaderMap) -> bool {
     !headers.contains_key(USER_AGENT) && headers.get(ACCEPT).is_some_and(|value| value == "*/*")
 }
 
-/// A lookup of a row resembles any other, so all are refused. Earlier releases refuse a genesis of rule version 3.
-pub fn refuse_after_upgrade(ledger: &Ledger) -> ApiResult<()> {
+/// Earlier releases refuse a genesis of rule version 3.
+pub fn is_upgraded(ledger: &Ledger) -> bool {
     let has_earlier_genesis = ledger.get_genesis().rules.as_ref().is_none_or(|rules| rules.version < 3);
-    if has_earlier_genesis && ledger.get_head().tip.registry.membership.get_rule_version() >= 3 {
+    has_earlier_genesis && ledger.get_head().tip.registry.membership.get_rule_version() >= 3
+}
+
+/// The last block before rule version 3, or a later one if a transition is damaged. Reads the disk.
+fn find_upgrade_height(ledger: &Ledger) -> ApiResult<Height> {
+    let (mut epochs, mut height) = (0..ledger.get_head().tip.registry.membership.epoch, Height::MAX);
+    while !epochs.is_empty() {
+        let epoch = epochs.start.midpoint(epochs.end);
+        match ledger.list_transitions(epoch, 1)?.pop().filter(|next| next.membership.get_rule_version() >= 3) {
+            Some(next) => (epochs.end, height) = (epoch, next.certified.header.height),
+            None => epochs.start = epoch + 1,
+        }
+    }
+    Ok(height)
+}
+
+/// `pay` signs a journaled order without a new lookup, although a correction may have replaced it since the upgrade.
+pub fn refuse_journaled_orders(ledger: &Ledger, transactions: &[Transaction]) -> ApiResult<()> {
+    let (upgrade_height, chain_id) = (find_upgrade_height(ledger)?, ledger.get_chain_id());
+    let bodies = transactions.iter().map(|transaction| &transaction.body);
+    let earlier = bodies.filter(|body| body.is_unique() && *body.list_heights().start() <= upgrade_height);
+    let (_, outcomes) = ledger.find_outcomes(&Vec::from_iter(earlier.map(|body| body.compute_id(&chain_id))))?;
+    if outcomes.contains(&Outcome::Unexpired) {
+        let message = format!(
+            "under rule version 3 the commands and the Rust client of earlier releases may not submit an order whose \
+             unused_through is below {upgrade_height}; upgrade them. Any other client must send a User-Agent header"
+        );
+        return Err(ApiError::new(ErrorCode::Forbidden, message));
+    }
+    Ok(())
+}
+
+/// A lookup of a row resembles any other, so all are refused.
+pub fn refuse_after_upgrade(ledger: &Ledger) -> ApiResult<()> {
+    if is_upgraded(ledger) {
         let message = "under rule version 3 the commands and the Rust client of earlier releases may not look up \
                        payments; upgrade them. Any other client must send a User-Agent header";
         return Err(ApiError::new(ErrorCode::Forbidden, message));

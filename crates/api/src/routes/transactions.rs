@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use axum::body::Body;
 use axum::extract::State;
+use axum::http::HeaderMap;
 use axum::http::header::RETRY_AFTER;
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
@@ -20,6 +21,7 @@ use zerocopy::FromBytes;
 
 use super::payment_view::read_view;
 use super::result_proofs::prove_results;
+use super::row_markers::{is_earlier_client, is_upgraded, refuse_journaled_orders};
 use super::{BinaryList, build_history_error};
 use crate::admission::{Lookup, Verdict, admit_transactions, check_new_key};
 use crate::context::Context;
@@ -87,6 +89,7 @@ impl From<BinaryError> for ApiError {
 async fn run_submission(
     context: &Arc<Context>,
     caller: &Caller,
+    request_headers: &HeaderMap,
     query: BatchQuery,
     transactions: impl AsRef<[Transaction]> + Send + 'static,
 ) -> ApiResult<(Arc<Ledger>, Lookup)> {
@@ -94,6 +97,13 @@ async fn run_submission(
     caller.member.charge_transactions(count)?;
     let ledger = context.get_ready_ledger(query.min_height).await?;
     let wait = Wait::reserve_transactions(context, &caller.member, query.wait_ms, count)?;
+    let transactions = if is_earlier_client(request_headers) && is_upgraded(&ledger) {
+        let ledger = Arc::clone(&ledger);
+        let check_orders = move || refuse_journaled_orders(&ledger, transactions.as_ref()).map(|()| transactions);
+        context.history_workers.run_blocking(check_orders).await?
+    } else {
+        transactions
+    };
     let mut lookup = admit_transactions(context, caller, &ledger, transactions, query.allow_incomplete_history).await?;
     wait.wait_for_results(context, &ledger, &mut lookup).await;
     Ok((ledger, lookup))
@@ -105,6 +115,7 @@ async fn run_submission(
 #[utoipa::path(post, path = "/v1/transactions", params(SubmissionQuery), request_body = TransactionRequest,
     responses((status = 200, description = "Pending, or the terminal result", body = TransactionStatus)))]
 pub async fn submit_transaction(
+    request_headers: HeaderMap,
     State(context): State<Arc<Context>>,
     Extension(caller): Extension<Caller>,
     Query(query): Query<SubmissionQuery>,
@@ -121,7 +132,7 @@ pub async fn submit_transaction(
     qledger_types::check_unit(&[transaction]).map_err(|error| ApiError::new(ErrorCode::MalformedTransaction, error))?;
     let SubmissionQuery { min_height, wait_ms, proof, allow_incomplete_history } = query;
     let batch_query = BatchQuery { min_height, wait_ms, proof, allow_incomplete_history };
-    let (ledger, lookup) = run_submission(&context, &caller, batch_query, [transaction]).await?;
+    let (ledger, lookup) = run_submission(&context, &caller, &request_headers, batch_query, [transaction]).await?;
     let outcome = lookup.verdicts[0].map_err(|refusal| {
         if let (Refusal::Malformed, Err(error)) = (refusal, check_new_key(&transaction)) {
             return ApiError::new(refusal.get_error_code(), format!("the new {error}"));
@@ -146,6 +157,7 @@ pub async fn submit_transaction(
     request_body(content = BinaryList, content_type = "application/octet-stream"),
     responses((status = 200, description = "The results", body = BinaryList, content_type = "application/octet-stream")))]
 pub async fn submit_batch(
+    request_headers: HeaderMap,
     State(context): State<Arc<Context>>,
     Extension(caller): Extension<Caller>,
     Query(query): Query<BatchQuery>,
@@ -154,7 +166,7 @@ pub async fn submit_batch(
     let body = read_body(&context, &caller.member, body, MAX_BINARY_BODY_BYTES).await?;
     decode_records::<Transaction>(&context.chain_id, &body)?;
     let with_proof = query.proof;
-    let (ledger, lookup) = run_submission(&context, &caller, query, BinarySubmission(body)).await?;
+    let (ledger, lookup) = run_submission(&context, &caller, &request_headers, query, BinarySubmission(body)).await?;
     let results: Vec<SubmissionResult> =
         lookup.verdicts.iter().zip(&lookup.ids).map(|(verdict, id)| convert_verdict(verdict, id).into()).collect();
     let needs_retry = lookup.verdicts.iter().any(|verdict| verdict.is_err_and(Refusal::is_retryable));
