@@ -19,4 +19,9 @@ The primary was then refused as busy, and the chain halted until the standby was
 **Limits.** A node that reaches some validator but cannot vote keeps the signer. During the 10 s, the standby's status may blame its signer's record.
 
 **Revised.** This rule caused [bug 925](925-mesh-outage-moves-signers-to-standbys.md), whose fix narrows it and ends the alternation.
-An isolated standby that connects first after the signer's start is open again, with an expected-failure test.
+That reopened the case of an isolated standby that connects first after the signer's start.
+With the fix of bug 933, peers find a standby, so any node may now replace one that has reached no validator within 10 s of its admission.
+Two nodes that start before all their peers alternate, and the standby can end with the signer.
+
+**Open.** A node that has reached some validator keeps the signer. Requiring a supermajority was rejected by argument: after every coordinated restart, about half of the early validators would run on their standbys.
+The expected-failure test now also keeps the peers from dialing the standby.

@@ -14,4 +14,4 @@ A model tester found this regression from the fix of bug 910. Three validators h
 
 **Test.** `test_bug_925_finality_resumes_after_a_mesh_outage`. The test of 910 is unchanged.
 
-**Cost** (not measured). As in 04284e4, a holder that becomes isolated later keeps the signer. So does an isolated standby that connects first after the signer's start (known issue 910).
+**Cost** (not measured). As in 04284e4, a holder that becomes isolated later keeps the signer. So did an isolated standby that connected first after the signer's start, until the second option became safe with the fix of bug 933.

@@ -20,6 +20,8 @@ def test_bug_910_primary_replaces_an_isolated_standby_and_keeps_the_signer(unrea
         cluster.start_process("signer", *configure_remote_signer(cluster, cluster.reserve_address(), PRIMARY, STANDBY))
         for peer in unreachable_peers:
             override_address(cluster, STANDBY, peer, cluster.reserve_address())
+            # Keeps the peer from dialing the standby (N26).
+            override_address(cluster, peer, PRIMARY, cluster.mesh_addresses[PRIMARY])
         cluster.start_network()
         cluster.start_nodes(STANDBY)
         cluster.stop_processes(PRIMARY)
@@ -32,7 +34,6 @@ def test_bug_910_primary_replaces_an_isolated_standby_and_keeps_the_signer(unrea
         assert cluster.read_log("signer").count("a node connected") == admission_count
 
 
-@mark_known_bug(910)
 def test_bug_910_primary_replaces_an_isolated_standby_that_connected_first():
     with Cluster() as cluster:
         cluster.start_process("signer", *configure_remote_signer(cluster, cluster.reserve_address(), PRIMARY, STANDBY))
@@ -41,5 +42,4 @@ def test_bug_910_primary_replaces_an_isolated_standby_that_connected_first():
         cluster.start_nodes(STANDBY)
         wait_for_value(lambda: "connected to the signer" in cluster.read_log(STANDBY))
         cluster.start_nodes(*cluster.indexes)
-        with check_regression():
-            assert cluster.poll_for_blocks(1, 5, 3 * ISOLATION_TIMEOUT_S)
+        assert cluster.poll_for_blocks(1, 5, 3 * ISOLATION_TIMEOUT_S)

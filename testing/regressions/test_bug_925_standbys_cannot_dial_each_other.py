@@ -1,11 +1,10 @@
-"""Peers dial only registered addresses, so a signer must not move to a standby at another address without need."""
+"""A signer moves to a standby only if needed, and peers then find that standby at its unregistered address."""
 
 import time
 
 from cluster import Cluster
 from cluster_operations import configure_remote_signer, override_address
 from proxies import TcpProxy
-from regression import check_regression, mark_known_bug
 
 STANDBY_BY_PRIMARY = {0: 4, 1: 5, 2: 6}
 # Above the signer's isolation timeout of 10 s, and below twice that.
@@ -38,10 +37,8 @@ def test_bug_925_finality_resumes_after_a_mesh_outage():
             assert "connected to the signer" not in cluster.read_log(standby)
 
 
-@mark_known_bug(933)
 def test_bug_933_finality_resumes_after_three_primaries_crash():
     with Cluster() as cluster:
         start_network_with_standbys(cluster)
         cluster.kill_processes(*STANDBY_BY_PRIMARY)
-        with check_regression():
-            assert cluster.poll_for_blocks(3, 5, 30)
+        assert cluster.poll_for_blocks(3, 5, 30)

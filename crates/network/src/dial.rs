@@ -9,6 +9,7 @@ use futures_util::stream::FuturesUnordered;
 use qledger_types::PublicKey;
 use tokio::task::AbortHandle;
 
+use crate::discovery::discover_validator;
 use crate::error::{ConnectionError, run_with_timeout};
 use crate::handshake::{Connection, authenticate_listener, exchange_hellos, negotiate_session};
 use crate::network::{Context, Shared, increase_counter};
@@ -50,9 +51,18 @@ pub(crate) async fn supervise_dialers(context: Context) {
         for target in targets {
             dialers
                 .entry(target)
-                .or_insert_with_key(|target| shared.spawn_task(maintain_session(context.clone(), target.clone())));
+                .or_insert_with_key(|target| shared.spawn_task(run_dialer(context.clone(), target.clone())));
         }
         shared.validators_changed.notified().await;
+    }
+}
+
+async fn run_dialer(context: Context, target: Target) {
+    match target.key {
+        Some(key) => {
+            _ = tokio::join!(maintain_session(&context, &target), discover_validator(&context, key, &target.address))
+        }
+        None => maintain_session(&context, &target).await,
     }
 }
 
@@ -66,7 +76,7 @@ fn compute_backoff(failure_count: u32, cap: Duration) -> Duration {
     (INITIAL_BACKOFF * (1 << failure_count.min(16))).min(cap).mul_f64(rand::random_range(0.5..1.0))
 }
 
-async fn maintain_session(context: Context, target: Target) {
+async fn maintain_session(context: &Context, target: &Target) {
     let shared = &context.shared;
     let mut key = target.key;
     let mut failure_count = 0u32;
@@ -88,7 +98,7 @@ async fn maintain_session(context: Context, target: Target) {
         }
         let start_time = Instant::now();
         let mut cap = Duration::ZERO;
-        let result = Box::pin(dial_control(&context, &target, &mut key)).await;
+        let result = Box::pin(dial_control(context, &target.address, target.key, &mut key)).await;
         match result {
             Err(ConnectionError::Version(version)) => {
                 shared.peers.write().incompatible_versions.insert(target.address.clone(), version)
@@ -96,10 +106,11 @@ async fn maintain_session(context: Context, target: Target) {
             _ => shared.peers.write().incompatible_versions.remove(&target.address),
         };
         if let Err(error) = result {
-            if let ConnectionError::Key { actual, .. } = error
-                && let Err(error) = Box::pin(dial_successor(&context, &target.address, actual)).await
-            {
-                tracing::debug!(address = target.address, "cannot connect to the unregistered key: {error}");
+            if let ConnectionError::Key { actual, .. } = error {
+                shared.peers.write().record_unexpected_key(&target.address, actual);
+                if let Err(error) = Box::pin(dial_successor(context, &target.address, actual)).await {
+                    tracing::debug!(address = target.address, "cannot connect to the unregistered key: {error}");
+                }
             }
             if matches!(error, ConnectionError::RefusedLocally(Refusal::SameKey)) {
                 return tracing::debug!(address = target.address, "ignoring a seed that has this node's key");
@@ -132,24 +143,24 @@ async fn dial_successor(context: &Context, address: &str, key: PublicKey) -> Res
             .iterate_open_sessions()
             .any(|session| session.peer == key || peers.validators.contains_key(&session.peer))
     };
-    let target = Target { key: Some(key), address: address.into() };
-    if is_needed { dial_control(context, &target, &mut None).await } else { Ok(()) }
+    if is_needed { dial_control(context, address, Some(key), &mut None).await } else { Ok(()) }
 }
 
-/// Sets `key` as soon as TLS has proved it.
-async fn dial_control(context: &Context, target: &Target, key: &mut Option<PublicKey>) -> Result<(), ConnectionError> {
+/// `expected_key` is `None` for a seed. Sets `key` as soon as TLS has proved it.
+pub(crate) async fn dial_control(
+    context: &Context,
+    address: &str,
+    expected_key: Option<PublicKey>,
+    key: &mut Option<PublicKey>,
+) -> Result<(), ConnectionError> {
     let shared = &context.shared;
-    let (stream, peer) = authenticate_address(shared, &target.address, target.key).await.inspect_err(|error| {
-        if let ConnectionError::Key { actual, .. } = error {
-            shared.peers.write().record_unexpected_key(&target.address, *actual);
-        }
-    })?;
+    let (stream, peer) = authenticate_address(shared, address, expected_key).await?;
     *key = Some(peer);
     let handshake = async {
         {
             let mut peers = shared.peers.write();
-            if target.key.is_none() {
-                peers.seed_keys.insert(target.address.clone(), peer);
+            if expected_key.is_none() {
+                peers.seed_keys.insert(address.to_owned(), peer);
             }
             peers.check_key(&peer).map_err(ConnectionError::RefusedLocally)?;
             if peers.get_open_session(&peer).is_some() {

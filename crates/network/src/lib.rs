@@ -6,6 +6,7 @@
 mod accept;
 mod config;
 mod dial;
+mod discovery;
 mod error;
 mod handshake;
 mod interface;

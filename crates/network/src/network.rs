@@ -172,6 +172,11 @@ impl Network {
         self.0.validators_changed.notify_one();
     }
 
+    /// Replaces the validators that are dialed only at the address of [`Self::set_validators`] (N26).
+    pub fn set_pinned_validators(&self, validators: impl IntoIterator<Item = PublicKey>) {
+        self.0.peers.write().pinned_validators = validators.into_iter().collect();
+    }
+
     /// Replaces the keys that are served in addition to the validators.
     pub fn set_observers(&self, observers: impl IntoIterator<Item = PublicKey>) {
         self.0.peers.write().set_observers(observers.into_iter().collect());

@@ -17,6 +17,8 @@ pub(crate) struct PeerTable {
     max_unknown_peers: usize,
     /// Addresses to dial, without the own key.
     pub validators: HashMap<PublicKey, String>,
+    /// The validators that are dialed at no reported address (N26).
+    pub pinned_validators: HashSet<PublicKey>,
     /// Whether the membership has the own key.
     pub is_validator: bool,
     observers: HashSet<PublicKey>,
@@ -37,6 +39,7 @@ impl PeerTable {
             own_key,
             max_unknown_peers,
             validators: HashMap::new(),
+            pinned_validators: HashSet::new(),
             is_validator: false,
             observers: HashSet::new(),
             seed_keys: BTreeMap::new(),
@@ -149,11 +152,7 @@ impl PeerTable {
         }
         let answered = self.seed_keys.iter().chain(&self.unexpected_keys).filter(|(_, other)| *other == key);
         let configured = self.validators.get(key).into_iter().chain(answered.map(|(address, _)| address));
-        let announced = session.map(|session| {
-            let mut address = session.remote_address;
-            address.set_port(session.hello.listen_port);
-            address.to_string()
-        });
+        let announced = session.map(|session| session.get_listen_address().to_string());
         let mut addresses: Vec<_> = configured.cloned().chain(announced).collect();
         addresses.dedup();
         addresses

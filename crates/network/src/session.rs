@@ -15,13 +15,14 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 
+use crate::discovery::{self, AddressExchange};
 use crate::error::ConnectionError;
 use crate::handshake::Connection;
 use crate::monitor::Timers;
 use crate::network::{Context, increase_counter};
 use crate::queue::Queue;
 use crate::tls::Stream;
-use crate::wire::{self, Decision, HEARTBEAT_MARKER, Hello, Refusal};
+use crate::wire::{self, ADDRESS_MARKER, Decision, HEARTBEAT_MARKER, Hello, Refusal};
 use crate::{Channel, dial};
 
 pub(crate) struct Session {
@@ -43,6 +44,7 @@ pub(crate) struct Session {
     /// The peer's count of sent bulk messages, from its last heartbeat.
     pub announced_bulk_count: AtomicU64,
     pub timers: Mutex<Timers>,
+    pub addresses: AddressExchange,
     /// Passes an accepted bulk connection to the session.
     pub bulk_sender: Mutex<Option<oneshot::Sender<Stream>>>,
     closed: CancellationToken,
@@ -110,6 +112,7 @@ pub(crate) fn start_session(
         is_heartbeat_due: AtomicBool::new(false),
         announced_bulk_count: AtomicU64::new(0),
         timers: Mutex::default(),
+        addresses: AddressExchange::default(),
         bulk_sender: Mutex::new((!is_dialer).then_some(bulk_sender)),
         closed: shared.shutdown.child_token(),
         finished: CancellationToken::new(),
@@ -130,6 +133,16 @@ impl Session {
             Channel::Control => &self.control,
             Channel::Bulk => &self.bulk,
         }
+    }
+
+    /// The address that this node dialed, or else the peer's source address with the port that it announced.
+    pub(crate) fn get_listen_address(&self) -> SocketAddr {
+        let mut address = self.remote_address;
+        if !self.is_dialer {
+            address.set_ip(address.ip().to_canonical());
+            address.set_port(self.hello.listen_port);
+        }
+        address
     }
 
     pub(crate) fn is_open(&self) -> bool {
@@ -225,6 +238,10 @@ impl Session {
                 self.announced_bulk_count.store(reader.read_u64_le().await?, Relaxed);
                 continue;
             }
+            if length == ADDRESS_MARKER && channel == Channel::Control {
+                discovery::handle_record(&context.shared, self, wire::read_record(reader).await?);
+                continue;
+            }
             let message = wire::read_payload(reader, length, MAX_MESSAGE_BYTES).await?;
             increase_counter(&link.received_count, 1);
             increase_counter(&counters.received_messages, 1);
@@ -244,9 +261,8 @@ impl Session {
         let (link, counters) = (self.get_link(channel), &context.shared.counters);
         loop {
             let messages = link.queue.pop_batch();
-            let heartbeat = (channel == Channel::Control && self.is_heartbeat_due.swap(false, Relaxed))
-                .then(|| encode(&(HEARTBEAT_MARKER, self.bulk.sent_count.load(Relaxed))));
-            if messages.is_empty() && heartbeat.is_none() {
+            let records = if channel == Channel::Control { self.take_control_records() } else { Vec::new() };
+            if messages.is_empty() && records.is_empty() {
                 link.queue.wakeup.notified().await;
                 continue;
             }
@@ -254,20 +270,25 @@ impl Session {
             increase_counter(&link.sent_count, messages.len());
             increase_counter(&counters.sent_messages, messages.len());
             increase_counter(&counters.sent_bytes, messages.iter().map(Bytes::len).sum());
-            write_frames(writer, heartbeat.as_deref(), &messages).await?;
+            write_frames(writer, &records, &messages).await?;
         }
+    }
+
+    /// The unsent address records and a due heartbeat, encoded.
+    fn take_control_records(&self) -> Vec<u8> {
+        let mut records = std::mem::take(&mut *self.addresses.unsent_bytes.lock());
+        if self.is_heartbeat_due.swap(false, Relaxed) {
+            records.extend(encode(&(HEARTBEAT_MARKER, self.bulk.sent_count.load(Relaxed))));
+        }
+        records
     }
 }
 
 /// One vectored write lets rustls pack all the frames into as few records and system calls as possible.
-async fn write_frames(
-    writer: &mut (impl AsyncWrite + Unpin),
-    heartbeat: Option<&[u8]>,
-    messages: &[Bytes],
-) -> io::Result<()> {
+async fn write_frames(writer: &mut (impl AsyncWrite + Unpin), records: &[u8], messages: &[Bytes]) -> io::Result<()> {
     let lengths: Vec<_> = messages.iter().map(|message| (message.len() as u32).to_le_bytes()).collect();
     let frames = lengths.iter().zip(messages).flat_map(|(length, message)| [length.as_slice(), message]);
-    let mut slices: Vec<_> = heartbeat.into_iter().chain(frames).map(IoSlice::new).collect();
+    let mut slices: Vec<_> = std::iter::once(records).chain(frames).map(IoSlice::new).collect();
     let mut remainder = slices.as_mut_slice();
     while !remainder.is_empty() {
         match writer.write_vectored(remainder).await? {

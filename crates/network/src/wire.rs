@@ -1,10 +1,11 @@
 //! Frames and handshake records.
 
 use std::io;
+use std::net::SocketAddr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::{BufMut, Bytes};
-use qledger_types::{Hash, encode};
+use qledger_types::{Hash, PublicKey, encode};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use crate::error::ConnectionError;
@@ -18,6 +19,8 @@ const MAX_RECORD_BYTES: usize = 2048;
 pub(crate) const MAX_REASON_BYTES: usize = 1024;
 /// Replaces a frame's length on a control connection. A `u64` count of bulk messages follows.
 pub(crate) const HEARTBEAT_MARKER: u32 = u32::MAX;
+/// Replaces a frame's length on a control connection. An [`AddressRecord`] follows.
+pub(crate) const ADDRESS_MARKER: u32 = u32::MAX - 1;
 const MAGIC: [u8; 4] = *b"QLNW";
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -57,6 +60,13 @@ pub(crate) struct Hello {
     pub is_dialer_known: bool,
     /// The dialer's purpose, or the listener's echo or refusal of it.
     pub purpose: Result<Purpose, Refusal>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum AddressRecord {
+    Query(PublicKey),
+    /// `None` if the sender has no session with that validator.
+    Answer(PublicKey, Option<SocketAddr>),
 }
 
 /// The arbiter's decision on a control connection: a session number, or a refusal.

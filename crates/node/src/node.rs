@@ -89,10 +89,13 @@ impl Node {
         *mesh_epoch = Some(membership.epoch);
         self.batch_relay.set_membership(membership);
         let overrides = &self.config.network.address_overrides;
-        let validators = membership.list_active().map(|(_, validator)| {
+        let (mut validators, mut pinned_keys) = (Vec::new(), Vec::new());
+        for (_, validator) in membership.list_active() {
             let address = overrides.get(&validator.key.to_string()).or_else(|| overrides.get(&validator.name));
-            (validator.key, address.unwrap_or(&validator.address).clone())
-        });
+            pinned_keys.extend(address.map(|_| validator.key));
+            validators.push((validator.key, address.unwrap_or(&validator.address).clone()));
+        }
+        self.network.set_pinned_validators(pinned_keys);
         self.network.set_validators(validators);
     }
 }

@@ -80,6 +80,33 @@ async fn an_oversized_response_is_rejected_at_its_header() {
 }
 
 #[tokio::test]
+async fn test_bug_933_false_address_gives_no_session_and_is_not_kept() {
+    let (network, key) = start_arbiter(5000);
+    let missing_key = derive_key(2).get_public_key();
+    network.set_validators([key.get_public_key(), missing_key].map(|key| (key, "127.0.0.1:0".to_owned())));
+    let tls = Tls::new(Arc::new(key.clone())).unwrap();
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (mut stream, _) = open_session(&network, LOCALHOST, &tls).await;
+    let query = qledger_types::encode(&wire::AddressRecord::Query(missing_key));
+    let answer = wire::AddressRecord::Answer(missing_key, Some(listener.local_addr().unwrap()));
+    let answer_queries = async {
+        for _ in 0..2 {
+            while stream.read_u32_le().await.unwrap() == wire::HEARTBEAT_MARKER {
+                stream.read_u64_le().await.unwrap();
+            }
+            assert_eq!(wire::read_frame(&mut stream, query.len()).await.unwrap(), query);
+            let frame = [wire::ADDRESS_MARKER.to_le_bytes().to_vec(), wire::encode_record(&answer)].concat();
+            wire::write_and_flush(&mut stream, &frame).await.unwrap();
+            drop(tls.accept_connection(listener.accept().await.unwrap().0).await);
+        }
+    };
+    tokio::time::timeout(TIMEOUT, answer_queries).await.unwrap();
+    assert_eq!(network.get_statistics().established_connections, 1);
+    let false_address = listener.local_addr().unwrap().to_string();
+    assert!(!network.0.peers.read().list_addresses(&key.get_public_key()).contains(&false_address));
+}
+
+#[tokio::test]
 async fn a_duplicate_is_refused_and_a_session_takes_one_bulk_connection() {
     let (network, key) = start_arbiter(60_000);
     let tls = Tls::new(Arc::new(key.clone())).unwrap();

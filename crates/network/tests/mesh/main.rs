@@ -1,6 +1,7 @@
 //! Tests of the public interface over loopback TCP.
 
 mod admission;
+mod discovery;
 mod fixture;
 mod limits;
 mod liveness;

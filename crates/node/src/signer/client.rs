@@ -84,7 +84,7 @@ impl RemoteSigner {
         Ok(signer)
     }
 
-    /// If `is_isolated` has held since this node's admission, the signer may return to the previous node.
+    /// If `is_isolated` has held since this node's admission, the signer may serve another node instead.
     pub(crate) fn set_isolation_check(&self, is_isolated: impl Fn() -> bool + Send + Sync + 'static) {
         self.isolation_check.get_or_init(|| Box::new(is_isolated));
     }
@@ -133,7 +133,7 @@ impl RemoteSigner {
     }
 
     fn send_heartbeat(&self) -> Result<()> {
-        let is_isolated = self.isolation_check.get().is_some_and(|is_isolated| is_isolated());
+        let is_isolated = self.isolation_check.get().is_none_or(|is_isolated| is_isolated());
         if exchange_frames::<SignatureReply>(&mut self.key_stream.lock(), &KeyRequest::Heartbeat { is_isolated })
             .is_err()
         {

@@ -43,18 +43,16 @@ struct Client {
     incarnation: u64,
     last_frame_time: Instant,
     admission_time: Instant,
-    /// The client key and incarnation of the last node, this or an earlier one, that reported a session with a validator.
-    last_contact: Option<(PublicKey, u64)>,
+    /// Whether it has reported a session with a validator since `admission_time`.
+    has_reached_validator: bool,
     /// By [`Purpose`].
     sockets: [Weak<TcpStream>; 2],
 }
 
 impl Client {
-    /// Isolation only reverts a failed takeover. In a mesh outage every node is isolated, and peers may be unable to dial
-    /// the standby afterwards.
-    fn can_revert_to(&self, client_key: &PublicKey) -> bool {
-        self.admission_time.elapsed() > ISOLATION_TIMEOUT
-            && self.last_contact.is_some_and(|(key, incarnation)| key == *client_key && incarnation != self.incarnation)
+    /// Later isolation does not count, because in a mesh outage the standby is isolated too.
+    fn has_failed_takeover(&self) -> bool {
+        !self.has_reached_validator && self.admission_time.elapsed() > ISOLATION_TIMEOUT
     }
 }
 
@@ -90,7 +88,7 @@ impl SignerServer {
                 incarnation: 0,
                 last_frame_time: Instant::now(),
                 admission_time: Instant::now(),
-                last_contact: None,
+                has_reached_validator: false,
                 sockets: Default::default(),
             }),
         }))
@@ -162,7 +160,8 @@ impl SignerServer {
                         KeyRequest::Sign(message) => Some(self.sign_message(&message)),
                         KeyRequest::Heartbeat { is_isolated: true } => None,
                         KeyRequest::Heartbeat { is_isolated: false } => {
-                            self.client.lock().last_contact = Some((client_key, hello.incarnation));
+                            let mut client = self.client.lock();
+                            client.has_reached_validator |= client.incarnation == hello.incarnation;
                             None
                         }
                     };
@@ -182,9 +181,10 @@ impl SignerServer {
         if client.incarnation != hello.incarnation {
             let is_connected = client.sockets.iter().any(|socket| socket.strong_count() > 0);
             let is_silent = client.last_frame_time.elapsed() > SILENCE_TIMEOUT;
-            ensure!(!is_connected || is_silent || client.can_revert_to(client_key), BUSY_REASON);
+            ensure!(!is_connected || is_silent || client.has_failed_takeover(), BUSY_REASON);
             client.sockets.iter().for_each(close_socket);
             (client.incarnation, client.admission_time) = (hello.incarnation, Instant::now());
+            client.has_reached_validator = false;
             tracing::info!(address = %socket.peer_addr()?, %client_key, "a node connected");
         }
         client.last_frame_time = Instant::now();
