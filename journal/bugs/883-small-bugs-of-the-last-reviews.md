@@ -31,7 +31,8 @@ Model testers and reviewers found them, on 04284e4 and in the fixes since.
 | A gap that no peer has slowed the recovery from the store | The uploader slept after each failed step | The recovery continues during that delay |
 | A start ran the program of an earlier swap that could read the key | It checked only the configured programs | It checks those of swaps too |
 | A call took 2 to 3 timeouts | Each step had its own | They share one, and 2 s for a last lookup (K28). A batch of over 16 payments keeps one per step, because a command keeps no progress and might never finish its lookups. The commands that send one order share it too, until they read related receipts |
-| A retry with a rotated key waited for the timeout while a node was down | A refusal ends a call only once every node gives one | After `wrong_key`, the client looks a single payment up at once |
+| A retry with a rotated key waited for the timeout while a node was down | A refusal ends a call only once every node gives one | After `wrong_key`, the client looks the payments up at once, also those of a bulk or group |
+| A timeout discarded the membership transitions that a command had verified | Only a successful call stored the head | A survey that times out stores it too (K3). A node with former keys gains nothing: it could serve that header as its latest, which ends a survey within 3 s (K4). Nothing is stored before a trusted header is verified, so the transitions up to it must still arrive within one timeout |
 | A statement above the entry count was empty | No check | An error in both libraries |
 | The SDK's statement failed behind a rate limit | Each refusal restarted the page | A page ends with its last proved block |
 | The SDK reported a shorter chain's nodes as unavailable | Only a failed certificate prompted the comparison of chain ids | So does `height_not_reached` |
@@ -82,10 +83,6 @@ These have no expected-failure test. "Run" means that a tester saw it, often onc
 | Nodes | Evidence |
 |---|---|
 | `account_openings_per_hour` gives each node's burst to simultaneous openings. An exact limit needs a consensus rule | Read |
-
-| Clients | Evidence |
-|---|---|
-| A retry of a bulk or group with a rotated key waits while a node is down. A timeout discards the transitions that a client has verified. Storing them before a survey has ended would let one node with former keys fix a false history | Earlier |
 
 The files of bugs [857](857-rotation-drops-backlog-of-returning-successors.md), [858](858-abandon-block-refuses-signer-ahead.md),
 [860](860-rolling-upgrade-halts-chain.md) and [861](861-standby-loses-reported-swap.md) have their remaining limits.

@@ -4,6 +4,7 @@ import json
 import time
 import uuid
 from collections.abc import Iterator
+from contextlib import suppress
 
 import pytest
 
@@ -17,7 +18,18 @@ from cluster_clients import (
 )
 from isolation import start_call
 from proxies import is_submission, start_http_proxy
-from qledger import OutcomeUnknown, Payment, RotateKey, SecretKey, Settled, Transfer, UnavailableError, WrongChainError
+from qledger import (
+    Group,
+    Leg,
+    OutcomeUnknown,
+    Payment,
+    RotateKey,
+    SecretKey,
+    Settled,
+    Transfer,
+    UnavailableError,
+    WrongChainError,
+)
 
 TIMEOUT_S = 12
 # The first step ends after 9 s, so a new timeout for the second one would make a call take 21 s.
@@ -160,3 +172,74 @@ def test_bug_883_retry_with_a_rotated_key_does_not_wait_for_a_node_that_is_down(
     assert outcome == first and duration_s < 30
     command_line = f"transfer --resend={path} --timeout=60"
     assert measure_call(lambda: cluster.run_command(command_line, nodes=nodes))[1] < 30
+
+
+@pytest.mark.parametrize("call", ["send_payments", "send_group", "group submit"])
+def test_bug_883_retry_of_a_unit_with_a_rotated_key_does_not_wait_for_a_node_that_is_down(cluster, call):
+    sender, nodes = open_account(cluster, 100), [0, f"http://{cluster.reserve_address()}"]
+    client, height = create_client(cluster, nodes, timeout_s=60), cluster.get_height()
+    references, legs = [uuid.uuid4(), uuid.uuid4()], [Leg(sender.id, 1, 2), Leg(sender.id, 2, 3)]
+    (cluster.directory / "legs.csv").write_text(f"from,to,amount\n{sender.id},1,2\n{sender.id},2,3\n")
+    # Each bound gives the same order other bytes.
+    for bound in height - 1, height:
+        order = f"--reference={references[0]} --unused-through={bound}"
+        cluster.run_command(f"group prepare legs.csv --total=5 {order} --output={sender.id}-{bound}.json")
+        cluster.run_command(f"group sign {sender.id}-{bound}.json --legs=legs.csv {order} --key", sender.key_path)
+
+    def send_unit(bound):
+        if call == "group submit":
+            return cluster.run_command(f"group submit {sender.id}-{bound}.json --timeout=60", nodes=nodes)
+        if call == "send_group":
+            outcomes = client.send_group(sender.key, Group(references[0], legs, unused_through=bound))
+        else:
+            payments = [Payment(sender.id, reference, Transfer(1, 5), unused_through=bound) for reference in references]
+            outcomes = client.send_payments(sender.key, payments)
+        assert list(map(type, outcomes)) == [Settled] * 2
+        return outcomes
+
+    first = send_unit(height - 1)
+    rotation = sender.create_payment(RotateKey(SecretKey.generate_key().public_key))
+    assert isinstance(client.send_payment(sender.key, rotation), Settled)
+    result, duration_s = measure_call(lambda: send_unit(height))
+    assert result == first and duration_s < 30
+
+
+@pytest.fixture(scope="module")
+def epoch_count(cluster):
+    for account in 20, 21:
+        cluster.record_change(f"membership propose member bank-{account} --account={account}")
+    cluster.wait_for_blocks(0, 2)
+    return 2
+
+
+@pytest.mark.parametrize("has_trusted_header", [False, True])
+@pytest.mark.parametrize("library", ["rust", "python"])
+def test_bug_883_timeout_keeps_the_verified_transitions(cluster, epoch_count, library, has_trusted_header):
+    """A transition below a trusted header is not verified until that header is."""
+    machine, trusted_header = str(uuid.uuid4()), cluster.run_command("header") if has_trusted_header else None
+
+    def read_account(served_epoch):
+        """Return whether a new client succeeds, if the node serves only the transition that ends `served_epoch`."""
+
+        def handle_request(path, body, forward):
+            if "/transitions" not in path:
+                return forward(0)
+            if f"after_epoch={served_epoch}" not in path:
+                return OVERLOADED
+            page = json.loads(forward(0).body)
+            return 200, json.dumps(page | {"transitions": page["transitions"][:1]}).encode()
+
+        nodes = [start_http_proxy(cluster, handle_request)]
+        if library == "rust":
+            line = "balance 1 --timeout=5" + (f" --trusted-header={trusted_header}" if trusted_header else "")
+            return {0: True, 1: False}[cluster.try_command(line, nodes=nodes, machine=machine).returncode]
+        with suppress(UnavailableError):
+            client = create_client(cluster, nodes, machine, timeout_s=5, trusted_header=trusted_header)
+            return client.get_account(1).id == 1
+        return False
+
+    assert not read_account(0)
+    if has_trusted_header:
+        assert not list(cluster.directory.glob(f"state-{machine}/**/transition-*.json"))
+    else:
+        assert read_account(epoch_count - 1)

@@ -30,6 +30,7 @@ pub struct Client {
     pub(crate) header_locks: Arc<crate::headers::HeaderLocks>,
     pub(crate) receipt_cache: Arc<crate::fetch::ReceiptCache>,
     pub(crate) sent_payment_cache: Arc<crate::sent_payments::SentPaymentCache>,
+    pub(crate) block_scan: Arc<Mutex<Arc<crate::block_scan::BlockScan>>>,
 }
 
 impl Client {
@@ -50,6 +51,7 @@ impl Client {
             header_locks: Arc::default(),
             receipt_cache: Arc::default(),
             sent_payment_cache: Arc::default(),
+            block_scan: Arc::default(),
         })
     }
 

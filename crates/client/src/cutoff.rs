@@ -1,12 +1,13 @@
 //! Verified reads at a past height: balances, holds, the supply and a member's entries.
 
+use std::collections::HashSet;
 use std::ops::RangeInclusive;
 
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 use qledger_schema::{
     AccountView, Amount, BalanceView, Direction, ErrorCode, HeightView, MemberCursor, MemberEntry, MemberSnapshot,
     PAGE_SEGMENTS, SEGMENT_RECORDS, STATE_PAGE_PREFIX, SnapshotBuilder, StateSegment, StateTable, SupplyView,
-    revert_entry,
 };
 use qledger_types::merkle::GROUP_SIZE;
 use qledger_types::{AccountId, Height, MemberId, Receipt, TransactionKind, compute_receipts_root};
@@ -14,7 +15,7 @@ use qledger_types::{AccountId, Height, MemberId, Receipt, TransactionKind, compu
 use crate::{Client, ClientError, RawClient, RequestKind, VerifiedHeader};
 
 /// Pages or blocks that are downloaded and hashed at the same time.
-const CONCURRENT_DOWNLOADS: usize = 4;
+pub(crate) const CONCURRENT_DOWNLOADS: usize = 4;
 const CONCURRENT_HEADERS: usize = 32;
 
 async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
@@ -39,20 +40,22 @@ impl Client {
     pub async fn get_balance_at(&self, id: AccountId, height: Height) -> Result<BalanceView, ClientError> {
         self.wait_for_height(height).await?;
         let current = &self.get_account(id).await?;
-        let attempt = |node| async move { self.fetch_past_balance(&node, current, height).await };
-        let (balance, entry_count) = match self.run_call(RequestKind::Download, attempt).await {
-            // The last entry before a retained height may be pruned. The later blocks prove the balance too.
-            Err(error) if error.get_code() == Some(ErrorCode::HistoryUnavailable) => {
-                let mut blocks = self.stream_blocks(height + 1..=current.height);
-                let mut next_entry = None;
-                while next_entry.is_none()
-                    && let Some((_, receipts)) = blocks.try_next().await?
-                {
-                    next_entry = receipts.iter().find_map(|receipt| receipt.find_entry(id));
+        let refusing_urls = &Mutex::new(HashSet::new());
+        let attempt = |node: RawClient| async move {
+            match self.fetch_past_balance(&node, current, height).await {
+                Err(error) if error.get_code() == Some(ErrorCode::HistoryUnavailable) => {
+                    let (nodes, mut refusing_urls) = (&self.node_set, refusing_urls.lock());
+                    refusing_urls.insert(node.get_url().to_owned());
+                    let may_have_entry =
+                        |index| nodes.is_available(index) && !refusing_urls.contains(nodes.get_node(index).get_url());
+                    if nodes.list_indexes(0).any(may_have_entry) { Err(error) } else { Ok(None) }
                 }
-                next_entry.as_ref().map_or((current.balance, current.entry_count), revert_entry)
+                result => result.map(Some),
             }
-            result => result?,
+        };
+        let (balance, entry_count) = match self.run_call(RequestKind::Download, attempt).await? {
+            Some(proved) => proved,
+            None => self.scan_past_balance(current, height).await?,
         };
         Ok(BalanceView { account: id, height, balance, entry_count })
     }
@@ -211,7 +214,7 @@ impl Client {
     }
 
     /// Downloads finalized blocks in batches. No request is open between items, so a slow consumer causes no timeout.
-    fn stream_blocks(
+    pub(crate) fn stream_blocks(
         &self,
         heights: RangeInclusive<Height>,
     ) -> impl Stream<Item = Result<(VerifiedHeader, Vec<Receipt>), ClientError>> + Unpin {

@@ -3,6 +3,7 @@
 //! [`Client`] verifies every answer against genesis and fails over between nodes. [`RawClient`] talks to one node and
 //! verifies nothing; it is for benchmarks and fault tests.
 
+mod block_scan;
 mod chain;
 mod claims;
 mod client;

@@ -276,10 +276,9 @@ impl Client {
     /// A refusal ends no submission while a node is down (K12), but a proved result of its payment does. The call's last
     /// lookup reports any error.
     async fn adopt_first_results(&self, trackers: &[&Tracker]) {
-        let singles =
-            trackers.iter().filter(|tracker| tracker.is_single && tracker.is_open()).take(MAX_PAYMENT_LOOKUPS);
+        let open = trackers.iter().filter(|tracker| tracker.is_open()).take(MAX_PAYMENT_LOOKUPS);
         let (undecided, payments): (Vec<&&Tracker>, Vec<_>) =
-            singles.filter_map(|tracker| Some((tracker, tracker.get_undecided_payment()?))).unzip();
+            open.filter_map(|tracker| Some((tracker, tracker.get_undecided_payment()?))).unzip();
         if payments.is_empty() {
             return;
         }

@@ -157,7 +157,11 @@ impl Client {
         let attempt = |node: RawClient| async move {
             self.fetch_latest_header(&node.with_min_height(min_height).with_local_reads(is_local)).await
         };
-        let answers = self.node_set.collect_answers(RequestKind::Read, Fanout::All, attempt).await?;
+        let answers = match self.node_set.collect_answers(RequestKind::Read, Fanout::All, attempt).await {
+            // The next process continues after the last verified transition (K3).
+            Err(error @ ClientError::Timeout { .. }) => return self.state.save_head().await.and(Err(error)),
+            result => result?,
+        };
         // A header that a later answer's transition has discarded counts as height 0.
         let heights = Vec::from_iter(answers.into_iter().map(|(index, header)| {
             let is_retained = self.state.chain.lock().get_header(header.height) == Some(header);

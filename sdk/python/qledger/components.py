@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from .accounts import AccountReader
+from .block_scan import BlockScanner
 from .chain import VerifiedChain
 from .comparison import ResultComparator
 from .connections import HttpClient
@@ -53,10 +54,10 @@ class Components:
         self.session = Session(headers, state, settings.timeout_s, settings.min_height, settings.trusted_header)
         self.reader = Reader(self.session)
         self.accounts = AccountReader(self.session, self.reader)
-        self.cutoff = CutoffReader(self.session, self.reader, self.accounts)
+        self.cutoff = CutoffReader(self.session, self.reader, self.accounts, BlockScanner(self.reader))
         self.index = PaymentIndex(self.session, self.reader, StatementIndex(self.accounts, self.cutoff))
         self.references = ReferenceChecker(PaymentWindow(self.session), self.index)
-        self.submitter = Submitter(self.session, self.reader)
+        self.submitter = Submitter(self.index)
         self.resolver = OutcomeResolver(self.index, ResultComparator(self.session, ReleaseFinder(self.index)))
         self.views = ViewReader(self.index, self.resolver.comparator)
         self.payer = Payer(self.chain.chain_id, self.references, self.submitter, self.resolver)

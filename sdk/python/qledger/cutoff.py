@@ -10,6 +10,7 @@ from msgspec import Struct
 
 from .accounts import AccountReader
 from .arguments import check_integer
+from .block_scan import BlockScanner
 from .commitments import compute_hash, compute_state_root
 from .errors import ApiError, VerificationError
 from .hedging import DOWNLOAD, READ, RequestKind
@@ -96,6 +97,7 @@ class CutoffReader:
     _session: Session
     _reader: Reader
     _accounts: AccountReader
+    _scanner: BlockScanner
 
     def find_height(self, time_ms: int) -> int:
         """Return the last block whose time is at most `time_ms`. Wait for a later block, which proves that."""
@@ -114,13 +116,24 @@ class CutoffReader:
         """Return the account's state after the block at `height`. Both values are 0 before its opening."""
         self._wait_for_height(height)
         current = self._accounts.get_account(account)
-        try:
-            return self._session.run_call(DOWNLOAD, partial(self._fetch_balance, current, height))
-        except ApiError as error:
-            if error.code != "history_unavailable":
-                raise
-        # The last entry before a retained height may be pruned. The later blocks prove the balance too.
-        for receipt in self._iterate_receipts(height, current.height, frozenset([account])):
+        nodes, refusing_urls = self._session.nodes, set[str]()
+
+        def fetch_balance(node: Node) -> Balance | None:
+            try:
+                return self._fetch_balance(current, height, node)
+            except ApiError as error:
+                if error.code != "history_unavailable":
+                    raise
+                refusing_urls.add(node.url)
+                if any(nodes.is_available(url) and url not in refusing_urls for url in nodes.urls):
+                    raise
+                return None
+
+        if (balance := self._session.run_call(DOWNLOAD, fetch_balance)) is not None:
+            return balance
+        # The last entry before a retained height may be pruned. The later blocks prove the balance too (K30).
+        after_height = self._scanner.skip_blocks(account, height, current.height)
+        for receipt in self._iterate_receipts(after_height, current.height, frozenset([account])):
             if account in list_parties(receipt):
                 return revert_entry(account, receipt)
         return Balance(current.balance, current.entry_count)

@@ -65,6 +65,10 @@ class BlockReceipts:
         record = self._records[index * RECEIPT.size : (index + 1) * RECEIPT.size]
         return Receipt.decode_record(self._header.height, index, self._header.time_ms, record)
 
+    def collect_accounts(self) -> set[int]:
+        """Return every account for which `select_receipts` can return a receipt."""
+        return {account for pair in RECEIPT_PARTIES.iter_unpack(self._records) for account in pair}
+
     def select_receipts(self, accounts: frozenset[int]) -> list[Receipt]:
         """Return the receipts that involve `accounts`, or all if it is empty. Decode no other."""
         if not accounts:

@@ -136,12 +136,17 @@ class Session:
     def _survey_nodes(self, is_local: bool, deadline: float) -> None:
         """Verify the latest header of each listed node, so that one honest node reveals every membership change."""
         previous_height = self.chain.head.height
-        tips = self._collect_answers(
-            READ,
-            MAX_FANOUT,
-            lambda node: self.headers.fetch_latest_header(replace(node, is_local=is_local)),
-            deadline - time.monotonic(),
-        )
+        try:
+            tips = self._collect_answers(
+                READ,
+                MAX_FANOUT,
+                lambda node: self.headers.fetch_latest_header(replace(node, is_local=is_local)),
+                deadline - time.monotonic(),
+            )
+        except UnavailableError:
+            # The next process continues after the last verified transition (K3).
+            self.state.save_head()
+            raise
         # A header that a later answer's transition has discarded counts as height 0.
         heights = {url: tip.height if self.chain.get_header(tip.height) == tip else 0 for url, tip in tips.items()}
         self.nodes.record_heights(heights)

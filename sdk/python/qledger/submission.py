@@ -12,11 +12,9 @@ from .coalescing import Coalescer, Steps, Waiter
 from .errors import NODE_ERRORS, ApiError, QledgerError, UnavailableError, VerificationError, sanitize_text
 from .hedging import MAX_RETRY_DELAY_S, RETRY_DELAY_S, RequestKind
 from .keys import SecretKey
-from .lookup import PaymentStatus
-from .reader import Reader
+from .lookup import PaymentIndex
 from .records import Receipt
 from .schema import ReceiptPosition, TransactionStatus
-from .session import Session
 from .transactions import BODY, TRANSACTION_SIZE, Transaction, get_expiry_height, pack_lists, sign_bulk
 from .transport import LIST_HEADER, Node, decode_records, encode_records
 
@@ -120,9 +118,9 @@ S = TypeVar("S", bound=Submission)
 
 
 class Submitter:
-    def __init__(self, session: Session, reader: Reader) -> None:
-        self.session, self.reader = session, reader
-        self._coalescer = Coalescer[Submission](session.nodes.workers, SUBMISSION_INTERVAL_S, self.submit_batch)
+    def __init__(self, index: PaymentIndex) -> None:
+        self.session, self.reader, self._index = index.session, index.reader, index
+        self._coalescer = Coalescer[Submission](self.session.nodes.workers, SUBMISSION_INTERVAL_S, self.submit_batch)
 
     def submit_units(self, units: Sequence[Unit]) -> Steps[None]:
         """Return once every tracker is closed, or has a `failure`. The head that proves a receipt is then durable."""
@@ -207,6 +205,7 @@ class Submitter:
     def _record_results(self, node: Node, trackers: list[Tracker], results: list[tuple[int, ...]]) -> Response:
         """Close each tracker whose result can be proved."""
         claims: list[tuple[ReceiptPosition, Tracker]] = []
+        refusals: list[tuple[Tracker, ApiError]] = []
         response = Response(needs_resend=False, errors=[])
         for tracker, (state, reason, index, height) in zip(trackers, results, strict=True):
             if tracker.is_closed:
@@ -227,8 +226,10 @@ class Submitter:
                 if state == REFUSED
                 else self._record_expiry(node, tracker, state)
             ):
-                if error.code == "wrong_key" and self._find_first_result(node, tracker):
-                    continue
+                refusals.append((tracker, error))
+        self._find_first_results(node, [tracker for tracker, error in refusals if error.code == "wrong_key"])
+        for tracker, error in refusals:
+            if not tracker.is_closed:
                 tracker.refusal = error
                 response.errors.append(error)
                 if not (tracker.is_single or tracker.is_separated) and error.code not in UNIT_REFUSAL_CODES:
@@ -240,14 +241,19 @@ class Submitter:
             tracker.receipt, tracker.is_closed = receipt, True
         return response
 
-    def _find_first_result(self, node: Node, tracker: Tracker) -> bool:
+    def _find_first_results(self, node: Node, trackers: list[Tracker]) -> None:
         """A refusal ends no submission while a node is down (K12), but a proved result of its payment does."""
-        nodes, (sender, reference) = self.session.nodes, tracker.transaction.payment_id
-        if tracker.is_single and tracker.transaction.is_unique() and nodes.count_available() < len(nodes.urls):
-            with suppress(*NODE_ERRORS):
-                if first := node.fetch_json(f"accounts/{sender}/payments/{reference.hex()}", {}, PaymentStatus).receipt:
-                    self._record_first_result(node, tracker, first.height, first.index)
-        return tracker.is_closed
+        nodes, trackers = self.session.nodes, [tracker for tracker in trackers if tracker.transaction.is_unique()]
+        if not trackers or nodes.count_available() == len(nodes.urls):
+            return
+        orders = [tracker.transaction.decode_order() for tracker in trackers]
+        with suppress(*NODE_ERRORS):
+            receipts = self._index.verify_claims(node, orders, self._index.fetch_statuses(node, orders))
+            self.session.state.save_head(max((receipt.height for receipt in receipts), default=0))
+            results = {(receipt.sender, receipt.reference): receipt for receipt in receipts}
+            for tracker in trackers:
+                if receipt := results.get(tracker.transaction.payment_id):
+                    tracker.receipt, tracker.is_closed = receipt, True
 
     def _record_first_result(self, node: Node, tracker: Tracker, height: int, index: int) -> None:
         receipt = self.reader.fetch_block_receipts(node, height).get_receipt(index)
