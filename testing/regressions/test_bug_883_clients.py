@@ -116,6 +116,13 @@ def test_bug_883_steps_of_a_rust_call_share_its_timeout(cluster):
     assert min(durations_s) >= TIMEOUT_S and max(durations_s) < MAX_DURATION_S, durations_s
 
 
+def test_bug_923_lookup_and_submission_of_a_post_share_its_timeout(cluster):
+    url = start_http_proxy(cluster, lambda path, body, forward: OVERLOADED if body else forward(0))
+    line = f"hold post {uuid.uuid4()} --from=1 --amount=3 --timeout={TIMEOUT_S}"
+    result, duration_s = measure_call(lambda: cluster.try_command(line, nodes=[url], machine=str(uuid.uuid4())))
+    assert result.returncode == 3 and TIMEOUT_S <= duration_s < MAX_DURATION_S
+
+
 def test_bug_883_sdk_statement_above_the_entry_count_is_an_error(cluster):
     client, account = create_client(cluster), open_account(cluster, 100).id
     assert list(client.iterate_statement(account, 1)) == []

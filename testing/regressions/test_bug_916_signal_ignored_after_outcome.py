@@ -19,6 +19,7 @@ def cluster():
     with Cluster() as cluster:
         cluster.start_network()
         (cluster.directory / "legs.csv").write_text("from,to,amount\n1,2,5\n")
+        cluster.run_command("key generate new.key")
         yield cluster
 
 
@@ -29,6 +30,7 @@ def cluster():
         ("group send legs.csv --total=5 --receipt=proof.json", "/v1/transactions/", 4),
         ("hold create --from=1 --to=2 --amount=5", LOOKUP_PATH, 0),
         ("hold create --from=1 --to=2 --amount=5 --receipt=proof.json", LOOKUP_PATH, 4),
+        pytest.param("account open --from=1 --amount=5 --new-key=new.key", "/v1/accounts/", 0, id="bug_923"),
     ],
 )
 def test_bug_916_signal_ends_the_wait_after_the_outcome(cluster, command_line, silent_path, expected_status):

@@ -73,14 +73,18 @@ impl ReleaseArguments {
         }
         let report = Report::prepare_output(&self.options.result)?;
         let client = mark_unknown(self.options.result.build_client())?;
-        run_async(async {
+        let decide_release = async {
             // A hold is released once, so sending is safe even if this lookup misses the release.
-            let release = client.find_claimed_release(self.from, action).await?;
-            let (outcome, advice) =
-                match decide_outcome(action, OrderEvidence { release: &release, ..Default::default() }) {
-                    first if first.is_settled() => (first, String::new()),
-                    _ => mark_unknown(decide_action(&client, self.from, action, &self.options).await)?,
-                };
+            let lookup = client.find_claimed_release(self.from, action);
+            let lookup_timeout = self.options.result.get_timeout() / 2;
+            let release = tokio::time::timeout(lookup_timeout, lookup).await.unwrap_or(Ok(Vec::new()))?;
+            match decide_outcome(action, OrderEvidence { release: &release, ..Default::default() }) {
+                first if first.is_settled() => Ok((first, String::new())),
+                _ => mark_unknown(decide_action(&client, self.from, action, &self.options).await),
+            }
+        };
+        run_async(async {
+            let (outcome, advice) = client.limit_call(decide_release).await?;
             report.write_outcome(&client, &outcome, &advice).await
         })
     }

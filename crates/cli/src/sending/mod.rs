@@ -40,8 +40,8 @@ pub fn send_action(from: AccountId, action: Action, options: &SendOptions) -> Re
         {
             // A repeat shows the first receipt, and the key may have changed since.
             let id = receipt.to.unwrap_or(from);
-            match client.get_account(id).await {
-                Ok(account) if account.key == key => print_line!("Account {id} now has key {key}"),
+            match run_until_interrupt(client.get_account(id)).await {
+                Ok(Ok(account)) if account.key == key => print_line!("Account {id} now has key {key}"),
                 _ => print_line!("Account {id} got key {key} in block {}", receipt.height),
             }
         }

@@ -52,8 +52,12 @@ pub struct SendOptions {
 }
 
 impl ResultOptions {
+    pub fn get_timeout(&self) -> Duration {
+        Duration::from_secs(self.timeout.into())
+    }
+
     pub fn build_client(&self) -> Result<Client> {
-        self.network.build_client(Duration::from_secs(self.timeout.into()))
+        self.network.build_client(self.get_timeout())
     }
 }
 
