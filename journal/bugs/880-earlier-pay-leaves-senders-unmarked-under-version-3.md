@@ -10,4 +10,5 @@ A model tester found it in the fix of bug 833. An extract's edited row was paid 
 
 **Cost.** As for bug 833.
 
-**Open.** Since the fix of [bug 903](903-pay-fails-on-pruned-upgraded-chain.md), a batch whose bound is under rule version 3 is not searched. An earlier release that evades the refusal can begin one. That case of the test is an expected failure.
+**Regression.** The first fix of [bug 903](903-pay-fails-on-pruned-upgraded-chain.md) skipped the search for a bound under rule version 3. An earlier release behind a proxy that adds
+`User-Agent` can begin such a batch, and its edited row was paid again. A model tester saw that in the changed test. That shortcut is deleted.

@@ -4,12 +4,15 @@ A model tester found it in the fix of bug 880. With one listed node down `pay` e
 
 **Cause.** The search for rows of unmarked senders proves each sender's entry count at the bound. If the last entry is pruned, that reads the later blocks, and only once every listed node has refused.
 
-**Fix.** A batch whose bound is under rule version 3 needs no search, because nodes refuse `pay` of earlier releases there ([bug 107](107-second-journal-pays-edited-row.md)).
+**Fix.** Both libraries read the later blocks once every available node has refused, and share that scan between accounts (K30).
 
-For earlier bounds and `cutoff balance`, both libraries read the later blocks once every available node has refused, and share that scan between accounts (K30).
-Starting after one refusal was rejected by reasoning: a pruned node that is listed before an archive node would turn two entries into a download of every later block.
+| Option | Result |
+|---|---|
+| Skip the search for a bound under rule version 3, where nodes refuse `pay` of earlier releases | The first fix, now deleted. A proxy that adds `User-Agent` evades that refusal, so it reopened [bug 880](880-earlier-pay-leaves-senders-unmarked-under-version-3.md), a second payment |
+| Scan after one node's refusal | Rejected by reasoning: a pruned node that is listed before an archive node would turn two entries into a download of every later block |
+| **Scan once every available node has refused** | Chosen |
 
 **Test.** `testing/regressions/test_bug_903_*`.
 
-**Cost.** The search no longer covers an earlier release that evades the refusal, as through a proxy that adds `User-Agent`.
+**Cost.** If a sender's last entry is pruned at every available node, a new batch downloads the receipts of each block since its bound, once (counted by the test).
 A client keeps its latest scan in memory, up to the limit of K30 (not measured).

@@ -6,7 +6,6 @@ import pytest
 
 from cluster import Cluster
 from qledger.commitments import compute_hash
-from regression import check_regression, mark_known_bug
 
 
 @pytest.mark.parametrize("is_upgraded", [False, True])
@@ -26,7 +25,7 @@ def test_bug_833_edited_row_of_an_unmarked_sender_is_not_paid(is_upgraded):
         cluster.run_command("pay rows.csv --batch-id=february --total=750")
 
 
-@pytest.mark.parametrize("begins_after_upgrade", [False, pytest.param(True, marks=mark_known_bug(880))])
+@pytest.mark.parametrize("begins_after_upgrade", [False, True])
 def test_bug_880_row_of_an_earlier_release_is_found_after_the_upgrade(begins_after_upgrade):
     """An earlier release can begin a batch after the upgrade, through a proxy that adds `User-Agent`."""
     with Cluster("--rule-version=2") as cluster:
@@ -40,5 +39,4 @@ def test_bug_880_row_of_an_earlier_release_is_found_after_the_upgrade(begins_aft
         cluster.run_command(f"transfer --from=17 --to=7 --amount=700 --reference={reference.hex()}")
         (cluster.directory / "rows.csv").write_text("from,to,amount\n17,7,750\n")
         cluster.try_command(f"pay rows.csv --batch-id=january --total=750 --unused-through={bound}")
-        with check_regression():
-            assert cluster.get_balance(7) - balance == 700
+        assert cluster.get_balance(7) - balance == 700

@@ -45,12 +45,12 @@ impl Sender {
     }
 
     /// Fails if a sender without a marker has paid a row of this batch. Earlier releases mark only the 16 lowest
-    /// senders of a file. Nodes refuse a batch that they begin under rule version 3.
+    /// senders of a file. They run on any chain whose genesis has a rule version below 3: after the upgrade, a node's
+    /// refusal depends on their request headers, which a proxy can change.
     pub async fn check_unmarked_senders(&self) -> Result<()> {
         let window = self.client.get_window()?;
         let after_height = self.get_bound().await?.unwrap_or(0).max(window.upgrade_height);
-        if after_height >= window.height || (window.rule_version >= 3 && after_height >= window.last_unprotected_height)
-        {
+        if after_height >= window.height || (window.rule_version >= 3 && window.last_unprotected_height == 0) {
             return Ok(());
         }
         let row = self.find_unknown_row(after_height, window.height).await;
