@@ -11,6 +11,7 @@ from cluster_payments import pay_rows
 from proxies import TcpProxy, start_http_proxy
 
 SENDERS = range(10, 30)
+IDLE_ACCOUNTS = range(30, 33)
 GENESIS_BALANCE = 1_000_000_000
 
 
@@ -33,11 +34,11 @@ def test_bug_903_new_batch_needs_no_pruned_entry(is_upgraded):
 
 @pytest.fixture(scope="module")
 def pruned_network():
-    """Yield a cluster and a height. Each of SENDERS has one entry below it, which nodes 0 and 1 have pruned."""
+    """Yield a cluster and a height. Nodes 0 and 1 have pruned the one earlier entry of SENDERS and IDLE_ACCOUNTS."""
     with Cluster("--rule-version=2", interval_ms=50) as cluster:
         cluster.configure_nodes({"storage.checkpoint_interval": 4, "storage.retain_heights": 128}, 0, 1)
         cluster.start_network()
-        assert pay_rows(cluster, "setup", [(1, sender, sender) for sender in SENDERS]) == 0
+        assert pay_rows(cluster, "setup", [(1, account, account) for account in [*SENDERS, *IDLE_ACCOUNTS]]) == 0
         cluster.wait_for_pruning(cluster.get_height() + 3, 0, 1)
         for index in 0, 1:
             cluster.restart_node(index, {"storage.checkpoint_interval": 60_000})
@@ -106,3 +107,13 @@ def test_bug_903_sdk_downloads_each_block_once_for_all_accounts(pruned_network):
     for account in SENDERS:
         assert client.cutoff.get_balance(account, height) == (GENESIS_BALANCE + account, 1)
     assert download_counts[height + 1] == 1
+
+
+def test_bug_922_edit_names_pruned_accounts_while_a_node_is_down(pruned_network):
+    cluster, _ = pruned_network
+    first_sender, added_sender, recipient = IDLE_ACCOUNTS
+    flags = f"--unused-through={cluster.get_height()} --timeout=15"
+    nodes, rows = [0, 1, f"http://{cluster.reserve_address()}"], [(first_sender, 7, 10)]
+    assert pay_rows(cluster, "edit", rows, flags, nodes=[0, 2]) == 0
+    assert pay_rows(cluster, "edit", [*rows, (added_sender, recipient, 20)], flags, nodes=nodes) == 0
+    assert cluster.get_balance(recipient) == GENESIS_BALANCE + recipient + 20
