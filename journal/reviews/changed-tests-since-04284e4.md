@@ -177,10 +177,15 @@ Verdicts are from reading, unless a run is named. No test or defect patch was de
 - `version_2_record_closes_*` | also compares `permitted_height` | stricter
 - simulator `effects.rs` | handles `ResubmitBatches`; P2 has the same condition | as strict
 - `test_bug_711_*` in `balances.rs`, `configure_remote_signer`, `membership-log-not-rewritten.patch` | follow a signature, a new default parameter or a context line | as strict
+- `test_bug_809_*shorter_one`, `test_bug_880_*`, `test_bug_903_new_batch_*`, `test_bug_910_*connected_first`, `test_bug_933_*` | lost their marks, with the same assertions and timeouts | stricter
+- `test_bug_103_*`, `test_bug_422_*`, `test_bug_916_*`, `test_bug_917_*`, `test_history_scenario.py` | more cases, or a new parameter whose default is the earlier value. 422 first waits for its nodes | as strict or stricter
+- `test_bug_910_primary_replaces_an_isolated_standby_and_*` | peers may not dial the standby, as N26 would let them | as strict: the standby stays isolated
+- `test_bug_895_*` | the true validators prune block 1 in two cases, after those had failed with the other stop message | the same assertions, but narrower: block sync no longer races the state sync. The third case covers block sync alone
 
 ### The tester's own change, which needs another reviewer
 - history checker | accepts a 503 `history_incomplete` for a JSON submission, which `docs/api.md` documents. It has the conditions of refusal 11: a unique body, a node that lost its disk,
-  and no earlier execution. Every other request with that code still fails `response_format`. One accepted and seven doctored histories test it
+  and no earlier execution. Every other request with that code still fails `response_format`. One accepted and seven doctored histories test it.
+  A run of `random-faults --seed 7101 --seconds 420 --rate 500 --block-interval-ms 50` had 58 such refusals. The earlier checker rejected all, and this one accepts all
 
 ### `test_overload_is_paced_and_refused_beside_a_light_member[bulks]`
 It failed once at a load average of 114, with a median refusal time of 72.7 ms against its limit of 50. The test is unchanged.
