@@ -12,3 +12,6 @@ The node still keeps the swap, and hands it over when it gets the signer. Passin
 **Test.** `test_bug_861_*` in `testing/regressions`, through the socket and through the API.
 
 **Cost.** `swap --config` waits for one sync of the signer, or 10 s without one. Until the signer has the swap, the node refuses one to another target.
+
+**Open.** After status 3 the operator repeats the swap for the standby. A node without its signer has no mesh session, and no connection to its standby, so it can store the swap
+only on its own disk. Refusing the swap instead would need the same repetition.

@@ -25,5 +25,11 @@ matters only if the correct clocks hold at most 2/3 of the stake.
 
 **Cost.** A joiner is ready two blocks later, and not while most blocks reach it over 2 s after their time.
 
-**Open.** A validator that has just restarted counts as ready for four blocks, which has an expected-failure test. It cannot deny `can_vote` without samples,
-because a network that starts or is halted has none.
+## Validators that have just started
+
+A restarted validator with a wrong clock counted as ready for four blocks, because no samples counted as a correct clock. `Status` now has `is_clock_confirmed`,
+which the admission of changes requires. Denying `can_vote` was rejected: a chain that starts or is halted has no samples, and its report would blame everyone.
+With only that flag, a 32% validator whose clock was 60 s behind was still ready at height 3. Its own blocks with the lowest time are now no samples.
+
+**Cost** (counted). One byte in `Status`, and one more broadcast per start. A change that needs a validator which restarted in a halt is refused until finality resumes.
+A refusal takes 4 s instead of 2 s.

@@ -1,8 +1,11 @@
 """A validator below the stated halt margin of 6% must not halt the chain by swapping and then falling silent."""
 
+import os
 import re
 import signal
 import threading
+
+import pytest
 
 from cluster import Cluster, finish_command
 from cluster_operations import prepare_rotation, wrap_tree_executor
@@ -91,11 +94,16 @@ def test_bug_703_rotation_names_the_pause_only_if_the_quorum_needs_the_validator
         assert "until validator 0 restarts with the new key" in result.stderr
 
 
-@mark_known_bug(703)
-def test_bug_703_simultaneous_swaps_leave_a_quorum():
+@pytest.mark.parametrize("has_operator_keys", [True, pytest.param(False, marks=mark_known_bug(703))])
+def test_bug_703_simultaneous_swaps_leave_a_quorum(has_operator_keys):
     with Cluster() as cluster:
         cluster.start_network()
         commands = [f"swap --validators={index} --to=flat --operator-key=operators/{index}.key" for index in (2, 3)]
+        if not has_operator_keys:
+            for index in (2, 3):
+                options = f"--validator={index} --operator-key=operators/{index}.key --output={index}.json"
+                cluster.run_command(f"swap sign --genesis=genesis.json --to=flat {options}")
+            commands = [f"swap --declaration={index}.json" for index in (2, 3)]
         wait_for_value(lambda: all(cluster.try_command(command, "--dry-run").returncode == 0 for command in commands))
         declarations, are_both_checked = set(), threading.Event()
 
@@ -122,3 +130,39 @@ def test_bug_703_rotation_of_a_needed_validator_pauses_no_finality():
         cluster.try_command("membership submit rotation.json --config=nodes/1/node.toml")
         with check_regression():
             assert cluster.poll_for_blocks(1, 5, 10)
+
+
+def test_bug_703_swap_through_the_socket_is_reverted_after_a_simultaneous_swap():
+    with Cluster() as cluster:
+        cluster.start_network()
+        os.mkfifo(cluster.directory / "key.fifo", 0o600)
+        command = cluster.start_command("swap --config=nodes/3/node.toml --to=paged --operator-key=key.fifo")
+        # The command opens the key after its check, and can read this pipe only once.
+        with (cluster.directory / "key.fifo").open("wb") as pipe:
+            cluster.run_command("swap --validators=0 --to=sharded --operator-key=operators/0.key")
+            pipe.write(cluster.get_operator_key_path(3).read_bytes())
+        result = finish_command(command)
+        assert cluster.poll_for_blocks(0, 5, 60)
+        assert (result.returncode, "it was reverted" in result.stderr) == (1, True)
+        assert [cluster.get_status(index, "implementation") for index in (0, 3)] == ["sharded", "tree"]
+
+
+def test_bug_703_swap_through_the_api_is_reverted_after_a_simultaneous_change():
+    has_checked, has_changed = threading.Event(), threading.Event()
+
+    def handle_request(path, _body, forward):
+        if path.startswith("/v1/swaps"):
+            has_checked.set()
+            has_changed.wait(SETUP_TIMEOUT_S)
+        return forward(0)
+
+    with Cluster() as cluster:
+        cluster.start_network()
+        command = cluster.start_command(SWAP_COMMAND, nodes=[start_http_proxy(cluster, handle_request)])
+        assert has_checked.wait(SETUP_TIMEOUT_S)
+        cluster.record_change("membership propose parameters --min-implementations=4")
+        has_changed.set()
+        result = finish_command(command)
+        assert cluster.poll_for_blocks(0, 5, 60)
+        assert (result.returncode, "it was reverted" in result.stderr) == (1, True)
+        assert cluster.get_status(3, "implementation") == "tree"

@@ -7,7 +7,6 @@ import pytest
 from cluster import Cluster
 from polling import poll_until, wait_for_value
 from process_faults import build_fixed_clock_environment
-from regression import check_regression, mark_known_bug
 
 JOINER = 4
 
@@ -69,7 +68,6 @@ def test_bug_889_validator_whose_clock_delays_each_prevote_is_not_ready():
         assert cluster.is_ready(1)
 
 
-@mark_known_bug(889)
 def test_bug_889_validator_with_a_wrong_clock_is_not_ready_after_its_restart():
     with Cluster(interval_ms=1000) as cluster:
         cluster.start_network()
@@ -77,6 +75,18 @@ def test_bug_889_validator_with_a_wrong_clock_is_not_ready_after_its_restart():
         key, last_height = cluster.run_command("key show nodes/3/validator.key"), cluster.get_height() + 6
         cluster.start_nodes(3, environment=build_fixed_clock_environment("+60s"))
         while (view := cluster.wait_for_json(0, "/v1/membership/readiness?min_height=0"))["height"] < last_height:
-            with check_regression():
-                assert key not in [node["key"] for node in view["ready_nodes"]]
+            assert key not in [node["key"] for node in view["ready_nodes"]]
             time.sleep(0.1)
+
+
+def test_bug_889_own_blocks_do_not_confirm_the_slow_clock_of_a_frequent_proposer():
+    with Cluster(interval_ms=200) as cluster:
+        for validator, stake in zip(cluster.genesis["validators"], [240_000, 220_000, 220_000, 320_000], strict=True):
+            validator["stake"] = stake
+        cluster.write_genesis()
+        cluster.start_nodes(0, 1, 2)
+        cluster.start_nodes(3, environment=build_fixed_clock_environment("-60s"))
+        key = cluster.run_command("key show nodes/3/validator.key")
+        while (view := cluster.wait_for_json(0, "/v1/membership/readiness?min_height=0"))["height"] < 70:
+            assert key not in [node["key"] for node in view["ready_nodes"]], view["height"]
+            time.sleep(0.05)

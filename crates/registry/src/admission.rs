@@ -9,8 +9,8 @@ use qledger_types::{AccountId, ChangeAction, MemberId, Membership, ReadyNode, Ro
 
 use crate::{OperationError, preview_change};
 
-/// How long a failed [`check_readiness`] is repeated: validators that have just restarted become ready by themselves.
-pub const READINESS_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a failed [`check_readiness`] is repeated: validators that have just restarted become ready after two blocks.
+pub const READINESS_TIMEOUT: Duration = Duration::from_secs(4);
 pub const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// Validators that an error names.
 const MAX_NAMED_VALIDATORS: usize = 8;
@@ -25,8 +25,8 @@ pub enum AdmissionError {
     ForeignAccount { account: AccountId, member: MemberId },
     #[error(
         "the change would halt the chain: the ready validators would form no quorum ({}). A joining node is ready once \
-         it has caught up as an observer of this node, has a correct clock, and can start its executor. {count} are \
-         disconnected, behind or not voting, among them {names:?}{}",
+         it has caught up as an observer of this node, has a correct clock, and can start its executor. After a \
+         start, every node needs two new blocks to check its clock. {count} are disconnected, behind or not voting, among them {names:?}{}",
         failed_clauses.join(", "),
         if *has_standing_swap { ". A standing swap is active, whose votes need three other implementations" } else { "" }
     )]

@@ -1,9 +1,12 @@
-//! Why this validator cannot vote, and which others cannot. Only reports and the admission of changes use either.
+//! Why this validator cannot vote, and which others cannot. Only reports and the checks of changes use either.
 
+use qledger_quorum::{Voter, evaluate_quorum};
+use qledger_registry::preview_change;
 use qledger_signer::State;
-use qledger_types::{ImplementationSet, ReadyNode, ValidatorId};
+use qledger_types::{Declaration, ImplementationSet, Membership, Operation, ReadyNode, Validator, ValidatorId};
 
 use crate::Replica;
+use crate::context::Context;
 
 pub(crate) const SILENT_HEIGHT_COUNT: u64 = 10;
 const READINESS_INTERVAL_HEIGHTS: u64 = 4;
@@ -144,7 +147,10 @@ pub(crate) fn list_ready_nodes(replica: &Replica, silent_validators: &[Validator
         let declaration = swap_state.and_then(|state| state.declaration);
         let unusable =
             context.peers.get_peer(key).map_or_else(|| list_observer_unusable(replica), |peer| peer.observer_unusable);
-        is_ready.then(|| ReadyNode {
+        // `can_vote` cannot require this of a validator, because a chain that starts or is halted has no samples.
+        let is_clock_confirmed = (context.peers.get_peer(key))
+            .map_or_else(|| replica.clock_check.is_clock_confirmed(context.now), |peer| peer.is_clock_confirmed);
+        (is_ready && is_clock_confirmed).then(|| ReadyNode {
             key: *key,
             declaration,
             rule_support: upgrades.get_support(context, key),
@@ -163,4 +169,23 @@ pub(crate) fn list_silent_validators(replica: &Replica) -> Vec<ValidatorId> {
         peer => absent_ids.contains(id) && !peer.and_then(|peer| peer.ready_height).is_some_and(is_recent),
     };
     context.get_membership().list_active().map(|(id, _)| id).filter(is_silent).collect()
+}
+
+/// Whether `operation` is a change that takes the quorum from this proposer and the connected validators that can vote.
+/// It is false if they have none now, so that no false claim of a fault delays a change that keeps the quorums.
+pub(crate) fn is_halting_change(context: &Context, own_swap: Option<Declaration>, operation: &Operation) -> bool {
+    let Operation::Change(approved) = operation else { return false };
+    let current = context.get_membership();
+    let find_voter = |(id, validator): (ValidatorId, &Validator)| match context.peers.get_peer(&validator.key) {
+        _ if context.validator == Some(id) => Some(Voter::assume_declared(id, own_swap)),
+        // A joiner is connected only to the nodes that list it.
+        _ if current.get_active(id).is_none() => Some(Voter::assume_best_case(id)),
+        peer => (peer.filter(|peer| !peer.cannot_vote))
+            .map(|peer| Voter::assume_declared(id, peer.swap_state.and_then(|state| state.declaration))),
+    };
+    let has_quorum = |membership: &Membership| {
+        evaluate_quorum(membership, membership.list_active().filter_map(find_voter)).is_quorum()
+    };
+    has_quorum(current)
+        && preview_change(current, context.get_height(), &approved.change.action).is_ok_and(|next| !has_quorum(&next))
 }

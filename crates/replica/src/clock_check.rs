@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 
 use qledger_consensus::MAX_CLOCK_LEAD_MS;
+use qledger_registry::select_proposer;
 use qledger_types::FinalizedBlock;
 
 use crate::Now;
@@ -12,7 +13,7 @@ use crate::context::Context;
 
 const MIN_SAMPLE_COUNT: usize = 4;
 const MAX_SAMPLE_COUNT: usize = 10;
-/// An observer's first block may be old, and so hide a slow clock.
+/// A node's first block may be old or its own, and so hide a slow clock.
 const MIN_CONFIRMING_SAMPLE_COUNT: usize = 2;
 /// The three base timeouts of C8, and one for the time from a block's prevotes until it reaches an observer.
 const OBSERVER_AGE_TIMEOUT_COUNT: u64 = 4;
@@ -33,7 +34,7 @@ impl ClockCheck {
         self.0.iter().filter(|offsets_ms| offsets_ms.contains(&offset_ms)).count()
     }
 
-    /// A slow clock still accepts some blocks: its own, which have the lowest possible time.
+    /// A slow clock still accepts some blocks: those with the lowest possible time.
     pub fn is_clock_wrong(&self, now: Now) -> bool {
         self.0.len() >= MIN_SAMPLE_COUNT && self.count_accepted(now).saturating_mul(3) < self.0.len()
     }
@@ -47,6 +48,14 @@ impl ClockCheck {
 /// How long a slow clock may delay a prevote. A longer wait would delay the next block too.
 pub(crate) fn compute_max_wait_ms(context: &Context) -> u64 {
     u64::from(context.get_membership().parameters.block_interval_ms).max(context.settings.base_timeout_ms)
+}
+
+/// Any slow clock proposes and accepts such a block, so it is no sample. A sole validator has no other blocks.
+pub(crate) fn is_own_block_with_lowest_time(context: &Context, finalized: &FinalizedBlock) -> bool {
+    let header = &finalized.block.header;
+    header.time_ms == context.tip.time_ms.saturating_add(1)
+        && context.peers.count_members() > 1
+        && context.validator == Some(select_proposer(&context.tip.registry, header.height, header.round))
 }
 
 /// The sample of an observer, which receives no proposals. `None` unless `finalized` is the newest block and was built

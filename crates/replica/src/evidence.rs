@@ -12,6 +12,7 @@ use qledger_types::{
 };
 
 use self::proposal_history::ProposalHistory;
+use crate::availability::is_halting_change;
 use crate::context::Context;
 use crate::contradictions::Contradictions;
 use crate::outbox::Outbox;
@@ -266,15 +267,25 @@ impl EvidencePool {
     }
 
     /// The pending operations that fit one block and are valid one after another. Of the changes, that is the latest.
-    pub fn select_operations(&self, context: &Context, contradictions: &Contradictions) -> Vec<Operation> {
+    pub fn select_operations(
+        &self,
+        context: &Context,
+        contradictions: &Contradictions,
+        own_swap: Option<Declaration>,
+    ) -> Vec<Operation> {
         let mut candidates = Vec::from_iter(&self.operations);
         candidates.chunk_by_mut(|(left, _), (right, _)| left.is_change() && right.is_change()).for_each(<[_]>::reverse);
         let rejoins = self.list_unrecorded_rejoins(context);
         let candidates = candidates.into_iter().map(|(_, operation)| operation);
-        let selected =
-            self.filter_operations(context, candidates.filter(|operation| is_due(context, operation)).chain(&rejoins));
-        if !selected.iter().any(|operation| matches!(operation, Operation::Change(_))) {
+        let candidates = candidates.filter(|operation| is_due(context, operation)).chain(&rejoins);
+        let selected = self.filter_operations(context, candidates.clone());
+        let is_change = |operation: &Operation| matches!(operation, Operation::Change(_));
+        if !selected.iter().any(is_change) {
             return selected;
+        }
+        // Validators may have failed since its admission. The earlier changes wait too, because each would void it.
+        if selected.iter().any(|operation| is_halting_change(context, own_swap, operation)) {
+            return self.filter_operations(context, candidates.filter(|operation| !is_change(operation)));
         }
         // SW6: a new operator key would revert a swap from a faulty executor, so that goes first if it displaces nothing.
         let is_omitted = |operation: &&Operation| {

@@ -26,6 +26,8 @@ pub(crate) struct Peer {
     pub proposer_ready_height: Height,
     /// Its last status denied `can_vote`.
     pub cannot_vote: bool,
+    /// From its last status, unchecked.
+    pub is_clock_confirmed: bool,
     /// The finalized height of its last status, if that claimed `can_vote`. At most this node's height at the time.
     pub ready_height: Option<Height>,
     /// The shortest one measured on this connection.

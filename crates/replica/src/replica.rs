@@ -58,8 +58,9 @@ pub struct Replica {
     round_trips: RoundTrips,
     /// A round has started since the deferred messages were last handled.
     has_new_round: bool,
-    /// The values of `is_diverged`, `can_vote`, `swap_state` and `observer_unusable` in the last `PeerStatus` broadcast.
-    announced_health: (bool, bool, Option<SwapState>, qledger_types::ImplementationSet),
+    /// The values of `is_diverged`, `can_vote`, `swap_state`, `observer_unusable` and `is_clock_confirmed` in the last
+    /// `PeerStatus` broadcast.
+    announced_health: (bool, bool, Option<SwapState>, qledger_types::ImplementationSet, bool),
     /// The earliest time at which a lag prompts the next status broadcast.
     next_lag_status_ms: u64,
 }
@@ -311,6 +312,7 @@ impl Replica {
             crate::availability::can_vote(self),
             self.build_swap_state(),
             crate::availability::list_observer_unusable(self),
+            self.clock_check.is_clock_confirmed(self.context.now),
         );
         let previous_health = std::mem::replace(&mut self.announced_health, health);
         if previous_health != health || has_idle_lane || is_stalled {

@@ -88,6 +88,7 @@ impl Fixture {
             lane_head: LaneTip::EMPTY,
             is_diverged: false,
             can_vote: false,
+            is_clock_confirmed: false,
             swap_state: None,
             observer_unusable: Default::default(),
         };

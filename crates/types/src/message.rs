@@ -30,6 +30,8 @@ pub struct PeerStatus {
     pub is_diverged: bool,
     /// The sender's signer, clock and primary executor work. Only reports use it.
     pub can_vote: bool,
+    /// New blocks have shown since the sender's start that its clock is correct. Only the admission of changes uses it.
+    pub is_clock_confirmed: bool,
     /// `None` if it would be empty.
     pub swap_state: Option<crate::SwapState>,
     /// [`crate::SwapState::unusable`] of an observer, which has no `swap_state`. Empty from a validator.

@@ -139,6 +139,7 @@ fn list_status_messages() -> Vec<Message> {
             lane_head: LANE_TIP,
             is_diverged: true,
             can_vote: false,
+            is_clock_confirmed: false,
             swap_state: Some(qledger_types::SwapState {
                 validator: 1,
                 declaration: None,

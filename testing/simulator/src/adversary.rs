@@ -119,6 +119,7 @@ impl World {
             lane_head,
             is_diverged: false,
             can_vote: false,
+            is_clock_confirmed: false,
             swap_state: None,
             observer_unusable: Default::default(),
         };

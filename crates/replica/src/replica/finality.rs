@@ -67,6 +67,7 @@ impl Replica {
         self.execution.finalize_value(outbox, height, &value);
         self.contradictions.record_executors(&self.execution);
         let offsets_ms = match context.validator {
+            Some(_) if crate::clock_check::is_own_block_with_lowest_time(context, &finalized) => None,
             Some(_) => {
                 self.consensus.compute_accepted_offsets_ms(&finalized, crate::clock_check::compute_max_wait_ms(context))
             }

@@ -49,6 +49,7 @@ impl Replica {
             lane_head: self.mempool.get_own_head(&self.context),
             is_diverged: self.execution.is_diverged(),
             can_vote: crate::availability::can_vote(self),
+            is_clock_confirmed: self.clock_check.is_clock_confirmed(self.context.now),
             swap_state: self.build_swap_state(),
             observer_unusable: crate::availability::list_observer_unusable(self),
         })
@@ -240,6 +241,7 @@ impl Replica {
             state.swap_state = status.swap_state;
             state.observer_unusable = status.observer_unusable;
             state.cannot_vote = !status.can_vote;
+            state.is_clock_confirmed = status.is_clock_confirmed;
             state.ready_height = status.can_vote.then_some(status.finalized_height.min(self.context.tip.height));
         }
         if let Some(lane) = self.context.peers.get_validator_id(&peer) {

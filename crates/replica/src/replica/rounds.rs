@@ -85,6 +85,11 @@ impl Replica {
             && idle_count.saturating_sub(ROTATION_MARGIN_ROUND_COUNT) as usize <= context.peers.count_members()
     }
 
+    fn select_operations(&self) -> Vec<qledger_types::Operation> {
+        let own_swap = self.execution.get_vote_declaration(&self.context).map(|declaration| declaration.content);
+        self.evidence.select_operations(&self.context, &self.contradictions, own_swap)
+    }
+
     /// C7. Pending operations wait for the regular proposal, because they are checked against the finalized tip.
     fn poll_early_proposal(&mut self, status: &Status) -> Option<Request> {
         let context = &self.context;
@@ -99,8 +104,7 @@ impl Replica {
             return None;
         }
         let body = self.mempool.build_cut_after(context, &parent).and_then(|cut| {
-            let (body, transaction_count) =
-                self.mempool.build_body(&parent, cut, self.evidence.select_operations(context, &self.contradictions));
+            let (body, transaction_count) = self.mempool.build_body(&parent, cut, self.select_operations());
             let is_ready = is_due || transaction_count > TARGET_BLOCK_TRANSACTIONS;
             (is_ready && !body.changes_membership()).then_some(body)
         });
@@ -120,7 +124,7 @@ impl Replica {
             return Consensus::build_block(context, block.header.round.min(votes.get_round()), block.body.clone());
         }
         let cut = self.mempool.poll_cut(context, &mut self.outbox, &self.consensus.get_round_view())?;
-        let operations = self.evidence.select_operations(context, &self.contradictions);
+        let operations = self.select_operations();
         let (body, _) = self.mempool.build_body(&context.tip, cut, operations);
         Consensus::build_block(context, votes.get_round(), body)
     }

@@ -1,10 +1,10 @@
-//! A node withholds no approved change, and one change never blocks another.
+//! A node withholds only a change that would halt the chain, and no change blocks a later one.
 
 use qledger_replica::{Effect, Event};
 use qledger_types::testing::{derive_operator_key, derive_validator_key};
 use qledger_types::{
-    Approval, ApprovedChange, Body, Change, ChangeAction, Declaration, Hash, Message, Operation, PublicKey, Rotation,
-    Rules, Signable, ValidatorEntry, Vote,
+    Approval, ApprovedChange, Body, Change, ChangeAction, Choice, Declaration, Hash, Message, Operation, PublicKey,
+    Rotation, Rules, Signable, ValidatorEntry, Vote,
 };
 
 use crate::fixture::{CHAIN_ID, Fixture, Options, build_block, build_nil_prevote, get_validator_key};
@@ -137,4 +137,40 @@ fn peer_returns_the_unrecorded_swap_of_a_validator_that_lost_its_disk() {
     });
     replies.into_iter().for_each(|message| restored.deliver_message(2, message));
     assert_eq!((restored.get_status().implementation, restored.record.declaration.is_some()), (Some(3), true));
+}
+
+/// Validator 3 gets half of the stake.
+fn approve_stake_increase() -> Operation {
+    let stake = crate::fixture::build_genesis_tip().registry.membership.sum_stake();
+    approve_change(ChangeAction::SetStake { validator: 3, stake })
+}
+
+#[test]
+fn test_bug_920_change_is_proposed_only_while_the_validator_that_it_needs_is_connected() {
+    for (is_connected, pending, expected) in [
+        (true, vec![approve_stake_increase()], vec![approve_stake_increase()]),
+        (false, vec![approve_stake_increase()], vec![]),
+        (false, vec![approve_upgrade(), approve_stake_increase()], vec![]),
+        (false, vec![approve_stake_increase(), approve_upgrade()], vec![approve_upgrade()]),
+    ] {
+        let mut fixture = Fixture::boot_validator(1, Options::default());
+        if !is_connected {
+            fixture.deliver_event(Event::PeerDisconnected(get_validator_key(3)));
+        }
+        pending.into_iter().for_each(|change| fixture.deliver_message(2, Message::Operation(change)));
+        assert_eq!(list_proposed_operations(&mut fixture), expected);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue 920")]
+fn test_bug_920_block_with_a_change_that_needs_a_disconnected_validator_gets_no_prevote() {
+    let mut fixture = Fixture::boot_validator(1, Options::default());
+    fixture.complete_recovery();
+    let round = (3..).find(|round| qledger_registry::select_proposer(&fixture.tip.registry, 1, *round) == 2).unwrap();
+    fixture.enter_round(round);
+    fixture.deliver_event(Event::PeerDisconnected(get_validator_key(3)));
+    let body = Body { operations: vec![approve_stake_increase()], ..Body::default() };
+    fixture.deliver_proposal(&build_block(&fixture.tip, round, fixture.now.unix_ms, body));
+    assert!(!fixture.take_votes().iter().any(|vote| matches!(vote.choice, Choice::Value(_))), "known issue 920");
 }

@@ -26,6 +26,7 @@ fn claim_round(fixture: &mut Fixture, peer_id: ValidatorId, round: Round) {
         lane_head: LaneTip::EMPTY,
         is_diverged: false,
         can_vote: false,
+        is_clock_confirmed: false,
         swap_state: None,
         observer_unusable: Default::default(),
     };

@@ -73,7 +73,8 @@ fn record_operation(admin: &AdminClient, mut operation: Operation, timeout_secon
     while !is_sequence_used(&status.membership, &operation) {
         if Instant::now() >= deadline {
             print_progress!(
-                "outcome unknown: no block has recorded it yet. It stays pending; submitting again is safe"
+                "outcome unknown: no block has recorded it yet. It stays pending, also while a validator that it needs is \
+                 down; submitting again is safe"
             );
             return Ok(UNKNOWN_OUTCOME_STATUS.into());
         }

@@ -83,28 +83,30 @@ impl Availability {
     }
 
     /// Refuses the swap after which a chain that finalizes blocks might need validators that do not vote.
+    /// Returns those validators, or `None` if the swap cannot stop such a chain.
     pub fn check_finality_continues(
         &self,
         model: &VoterModel,
         states: &[SwapState],
         targets: &Targets,
-    ) -> Result<(), UnavailableValidators> {
+    ) -> Result<Option<BTreeSet<ValidatorId>>, UnavailableValidators> {
         let (swapped, voters) = (model.apply_swaps(targets.clone()), self.list_voters(model, states, targets));
         // A patched build of the same implementation moves no stake.
         let moves_stake = swapped.build_membership() != model.build_membership();
         if !moves_stake || self.has_stopped(model) || !swapped.is_quorum_possible() {
-            return Ok(());
+            return Ok(None);
         }
         if !self.is_known() {
             return Err(UnavailableValidators::Unknown);
         }
+        let unavailable = &list_active_ids(model.recorded) - &voters;
         let selected = BTreeSet::from_iter(targets.keys().copied());
         if swapped.evaluate_lasting_quorum(&voters).is_quorum() {
-            Ok(())
+            Ok(Some(unavailable))
         } else if swapped.evaluate_lasting_quorum(&(&voters | &selected)).is_quorum() {
             Err(UnavailableValidators::Swapped(Vec::from_iter(&selected - &voters)))
         } else {
-            Err(UnavailableValidators::Known(Vec::from_iter(&list_active_ids(model.recorded) - &voters)))
+            Err(UnavailableValidators::Known(Vec::from_iter(unavailable)))
         }
     }
 }

@@ -1,6 +1,7 @@
 //! `qledger swap`.
 
 mod availability;
+mod conflict;
 mod declaration;
 mod effect;
 mod nodes;
@@ -10,15 +11,18 @@ mod target;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use qledger_node::admin::ProgramReplacement;
+use qledger_node::key_file::open_key;
 use qledger_quorum::VoterModel;
 use qledger_registry::{READINESS_POLL_INTERVAL, READINESS_TIMEOUT};
-use qledger_types::{Declaration, ImplementationId, Signed, ValidatorId};
+use qledger_types::{Declaration, ImplementationId, Signed, SigningKey, ValidatorId};
 
 use self::availability::UnavailableValidators;
+use self::conflict::{SwapConflict, check_for_conflict, revert_swaps};
 use self::declaration::{SignArguments, read_declaration, sign_offline};
 use self::effect::{Targets, check_quorum_remains, print_effect};
 use self::nodes::{Node, Selection, select_nodes};
@@ -73,6 +77,18 @@ pub struct Arguments {
     allow_contradicted: bool,
     #[command(flatten)]
     network: NetworkArguments,
+    #[arg(skip)]
+    opened_key: OnceLock<Arc<dyn SigningKey>>,
+}
+
+impl Arguments {
+    /// Opens `--operator-key` only once, because it may be a pipe.
+    fn open_operator_key(&self) -> Result<Option<Arc<dyn SigningKey>>> {
+        if let (Some(path), None) = (&self.operator_key, self.opened_key.get()) {
+            let _ = self.opened_key.set(open_key(path)?);
+        }
+        Ok(self.opened_key.get().cloned())
+    }
 }
 
 #[derive(clap::Subcommand)]
@@ -95,6 +111,10 @@ pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
         Some(Command::Standing(arguments)) => return print_standing_swap(arguments).map(|()| ExitCode::SUCCESS),
         None => {}
     }
+    swap_validators(&arguments).or_else(|error| revert_swaps(arguments, &error.downcast::<SwapConflict>()?))
+}
+
+fn swap_validators(arguments: &Arguments) -> Result<ExitCode> {
     let has_signer = arguments.operator_key.is_some() || arguments.declaration.is_some();
     let uses_api = arguments.config.is_none() && (has_signer || arguments.network.devnet.is_none());
     let start_time = Instant::now();
@@ -103,8 +123,7 @@ pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
         start_time.elapsed() < if is_swapped { CATCH_UP_TIMEOUT } else { READINESS_TIMEOUT }
     };
     loop {
-        match if uses_api { run_async(remote::swap_through_api(&arguments)) } else { swap_through_sockets(&arguments) }
-        {
+        match if uses_api { run_async(remote::swap_through_api(arguments)) } else { swap_through_sockets(arguments) } {
             Err(error) if error.downcast_ref().is_some_and(may_retry) => std::thread::sleep(READINESS_POLL_INTERVAL),
             outcome => return outcome,
         }
@@ -140,9 +159,11 @@ fn swap_through_sockets(arguments: &Arguments) -> Result<ExitCode> {
         suggested.insert(node.validator, suggestion);
         targets.insert(node.validator, target);
     }
-    if !arguments.allow_no_quorum {
-        availability.check_finality_continues(&model, states, &targets)?;
-    }
+    let unavailable = if arguments.allow_no_quorum {
+        None
+    } else {
+        availability.check_finality_continues(&model, states, &targets)?
+    };
     print_effect(&model, states, &availability, &targets, &suggested);
     check_quorum_remains(&model, &targets, arguments.allow_no_quorum)?;
     if arguments.dry_run {
@@ -153,7 +174,7 @@ fn swap_through_sockets(arguments: &Arguments) -> Result<ExitCode> {
     let requests = nodes.iter().map(|node| {
         let target = targets[&node.validator];
         let declaration = match &presigned {
-            None if target != node.implementation => Some(node.sign_declaration(target)?),
+            None if target != node.implementation => Some(node.sign_declaration(arguments, target)?),
             presigned => presigned.clone(),
         };
         let implementation = names[usize::from(target)].clone();
@@ -163,6 +184,13 @@ fn swap_through_sockets(arguments: &Arguments) -> Result<ExitCode> {
     let accepted = send_requests(requests.collect::<Result<_>>()?);
     let unconfirmed = Vec::from_iter(accepted.iter().filter(|(_, is_confirmed)| !is_confirmed).map(|(id, _)| id));
     if unconfirmed.is_empty() {
+        if let Some(unavailable) = unavailable.filter(|_| accepted.len() == nodes.len()) {
+            let fetch_view = async || {
+                let status = nodes[0].admin.get_status()?;
+                Ok((status.membership.into(), status.declarations, status.swap_states))
+            };
+            run_async(check_for_conflict(&model.build_membership(), &unavailable, &targets, fetch_view))?;
+        }
         return report_swaps(accepted.len(), nodes.len() + unreachable_count);
     }
     print_line!(

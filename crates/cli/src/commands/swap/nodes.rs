@@ -29,6 +29,7 @@ const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(10);
 /// A running validator that may be swapped.
 pub struct Node {
     pub admin: AdminClient,
+    /// Only on a devnet.
     operator_key_path: Option<PathBuf>,
     pub status: AdminStatus,
     pub validator: ValidatorId,
@@ -51,11 +52,18 @@ impl Node {
         ready.map(|executor| executor.implementation).collect()
     }
 
-    pub fn sign_declaration(&self, implementation: ImplementationId) -> Result<Signed<Declaration>> {
-        let path = self.operator_key_path.as_ref().context("--operator-key or --declaration is required")?;
+    pub fn sign_declaration(
+        &self,
+        arguments: &Arguments,
+        implementation: ImplementationId,
+    ) -> Result<Signed<Declaration>> {
+        let key = match &self.operator_key_path {
+            Some(path) => open_key(path)?,
+            None => arguments.open_operator_key()?.context("--operator-key or --declaration is required")?,
+        };
         let declaration =
             build_next_declaration(&self.status.membership, &self.status.declarations, self.validator, implementation)?;
-        self.verify_declaration(declaration.try_sign(&self.status.chain_id, &open_key(path)?)?)
+        self.verify_declaration(declaration.try_sign(&self.status.chain_id, &key)?)
     }
 
     /// Returns whether the node lists `declaration` within `CONFIRMATION_TIMEOUT`, which it does once its signer has it.
@@ -97,7 +105,7 @@ pub fn select_nodes(arguments: &Arguments) -> Result<Selection> {
             let config = Config::load(config_path)?;
             let admin = AdminClient::new(config.data_dir.clone());
             let status = admin.get_status()?;
-            let node = Node::new(admin, arguments.operator_key.clone(), status).context("the node is no validator")?;
+            let node = Node::new(admin, None, status).context("the node is no validator")?;
             (vec![node], config.load_genesis()?)
         }
         None => {

@@ -7,12 +7,12 @@ use anyhow::{Context, Result, ensure};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use qledger_client::{Client, RawClient};
-use qledger_node::key_file::open_key;
 use qledger_quorum::{VoterModel, verify_declaration};
 use qledger_schema::HaltReport;
 use qledger_types::{ChainVerifier, Declaration, Signable, Signed};
 
 use super::availability::Availability;
+use super::conflict::check_for_conflict;
 use super::declaration::{build_next_declaration, is_recorded, read_declaration_file};
 use super::effect::{Targets, check_quorum_remains, print_effect};
 use super::target::{TargetPolicy, select_validators};
@@ -27,7 +27,7 @@ pub async fn swap_through_api(arguments: &Arguments) -> Result<ExitCode> {
     ensure!(arguments.program.is_none(), "--program needs --config, on the validator's machine");
     let (genesis, client) = (arguments.network.load_genesis()?, arguments.network.build_client(TIMEOUT)?);
     let chain_id = genesis.compute_chain_id();
-    let key = arguments.operator_key.as_deref().map(open_key).transpose()?;
+    let key = arguments.open_operator_key()?;
     let presigned = arguments.declaration.as_deref().map(|path| read_declaration_file(path, chain_id)).transpose()?;
     ensure!(key.is_some() || presigned.is_some(), "--operator-key or --declaration is required");
 
@@ -64,9 +64,11 @@ pub async fn swap_through_api(arguments: &Arguments) -> Result<ExitCode> {
     }
     ensure!(!targets.is_empty(), "no validator of this operator matches --from and --validators");
     let availability = Availability::from_report(&report, &current);
-    if !arguments.allow_no_quorum {
-        availability.check_finality_continues(&model, states, &targets)?;
-    }
+    let unavailable = if arguments.allow_no_quorum {
+        None
+    } else {
+        availability.check_finality_continues(&model, states, &targets)?
+    };
     print_effect(&model, states, &availability, &targets, &suggested);
     check_quorum_remains(&model, &targets, arguments.allow_no_quorum)?;
     if arguments.dry_run {
@@ -81,6 +83,13 @@ pub async fn swap_through_api(arguments: &Arguments) -> Result<ExitCode> {
     });
     let unconfirmed = send_until_confirmed(&client, &nodes, declarations.collect::<Result<_>>()?).await;
     if unconfirmed.is_empty() {
+        if let Some(unavailable) = unavailable {
+            let fetch_view = async || {
+                let report = fetch_halt_report(&client, &nodes).await?;
+                Ok((client.get_recent_membership().await?, report.declarations, report.swap_states))
+            };
+            check_for_conflict(&current, &unavailable, &targets, fetch_view).await?;
+        }
         return report_swaps(targets.len(), targets.len());
     }
     print_line!(
