@@ -14,4 +14,5 @@ The node still keeps the swap, and hands it over when it gets the signer. Passin
 **Cost.** `swap --config` waits for one sync of the signer, or 10 s without one. Until the signer has the swap, the node refuses one to another target.
 
 **Open.** After status 3 the operator repeats the swap for the standby. A node without its signer has no mesh session, and no connection to its standby, so it can store the swap
-only on its own disk. Refusing the swap instead would need the same repetition.
+only on its own disk. Refusing the swap instead would need the same repetition. If that node stops before the signer returns, no running process has the swap, so no fix
+can deliver it. Status 3 says that, and since [bug 927](927-unconfirmed-swap-replaces-confirmed.md) the stored copy cannot undo the repeated swap.

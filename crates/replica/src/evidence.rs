@@ -244,6 +244,10 @@ impl EvidencePool {
         }
     }
 
+    pub fn remove_declaration(&mut self, validator: ValidatorId) {
+        self.operations.remove(&OperationKey::Declaration(validator));
+    }
+
     /// Drops the operations that the current membership has recorded or no longer allows. Evidence of a later height
     /// waits for that height: it was verified there, before a power loss dropped the blocks in between.
     pub fn prune_operations(&mut self, context: &Context, outbox: &mut Outbox) {

@@ -53,11 +53,18 @@ impl Replica {
             (Some(own), stored) if stored.as_ref().is_none_or(|stored| stored.sequence < own.sequence) => {
                 self.signer.send_request(&mut self.outbox, Purpose::Declaration, Request::StoreDeclaration(own));
             }
-            (_, Some(stored)) => {
+            (own, Some(stored)) => {
+                let is_superseded = own.is_some_and(|own| own != stored);
+                if is_superseded {
+                    self.evidence.remove_declaration(stored.validator);
+                }
                 self.execution.swap_primary(stored);
                 self.execution.verify_own_declaration(&self.context);
                 if let Some(own) = self.execution.get_own_declaration(&self.context) {
                     self.evidence.record_declaration(&self.context, own.clone());
+                }
+                if is_superseded {
+                    self.evidence.store_operations(&self.context, &mut self.outbox);
                 }
             }
             _ => {}

@@ -67,7 +67,11 @@ impl Replica {
             self.evidence.record_declaration(&self.context, declaration.clone());
             self.evidence.store_operations(&self.context, &mut self.outbox);
             self.execution.swap_primary(declaration.clone());
-            self.signer.send_request(&mut self.outbox, Purpose::Declaration, Request::StoreDeclaration(declaration));
+            // SW7: an unread record may hold another node's swap, so `restore_record` decides.
+            if self.signer.get_status().is_some() {
+                let request = Request::StoreDeclaration(declaration);
+                self.signer.send_request(&mut self.outbox, Purpose::Declaration, request);
+            }
         }
     }
 }

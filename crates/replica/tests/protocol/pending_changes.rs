@@ -1,10 +1,11 @@
 //! A node withholds only a change that would halt the chain, and no change blocks a later one.
 
 use qledger_replica::{Effect, Event};
+use qledger_signer::{Output, Request};
 use qledger_types::testing::{derive_operator_key, derive_validator_key};
 use qledger_types::{
     Approval, ApprovedChange, Body, Change, ChangeAction, Choice, Declaration, Hash, Message, Operation, PublicKey,
-    Rotation, Rules, Signable, ValidatorEntry, Vote,
+    Rotation, Rules, Signable, Signed, ValidatorEntry, Vote,
 };
 
 use crate::fixture::{CHAIN_ID, Fixture, Options, build_block, build_nil_prevote, get_validator_key};
@@ -173,4 +174,37 @@ fn test_bug_920_block_with_a_change_that_needs_a_disconnected_validator_gets_no_
     let body = Body { operations: vec![approve_stake_increase()], ..Body::default() };
     fixture.deliver_proposal(&build_block(&fixture.tip, round, fixture.now.unix_ms, body));
     assert!(!fixture.take_votes().iter().any(|vote| matches!(vote.choice, Choice::Value(_))), "known issue 920");
+}
+
+fn sign_first_swap(implementation: u8) -> Signed<Declaration> {
+    Declaration { validator: 1, implementation, sequence: 1 }.sign(&CHAIN_ID, &derive_operator_key(1))
+}
+
+#[test]
+fn test_bug_927_swap_in_the_signing_record_replaces_a_stored_one_with_its_sequence() {
+    let (confirmed, mut options) = (sign_first_swap(3), Options::default());
+    options.record.declaration = Some(confirmed.clone());
+    options.operations = vec![Operation::Declaration(sign_first_swap(2))];
+    let (mut fixture, expected) = (Fixture::boot_validator(1, options), vec![Operation::Declaration(confirmed)]);
+    let mut stored = fixture.take_effects(|effect| match effect {
+        Effect::StoreOperations(operations) => Some(operations),
+        _ => None,
+    });
+    assert_eq!(list_proposed_operations(&mut fixture), expected);
+    assert_eq!(stored.pop(), Some(expected));
+}
+
+#[test]
+fn test_bug_927_swap_does_not_overwrite_a_signing_record_that_is_still_unread() {
+    let mut fixture = Fixture::boot_validator(1, Options::default());
+    // Another node stores its swap, and the response to this node's next `Start` is late.
+    let request = Request::StoreDeclaration(sign_first_swap(3));
+    fixture.signer.handle_request(request, |_| Ok::<_, ()>(())).unwrap();
+    fixture.deferred_responses = Some(vec![Event::Tick]);
+    fixture.deliver_event(Event::SignerReset);
+    fixture.deliver_event(Event::Swap(sign_first_swap(2)));
+    fixture.deferred_responses.take().unwrap().into_iter().for_each(|event| fixture.deliver_event(event));
+    let response = fixture.signer.handle_request(Request::Start, |_| Ok::<_, ()>(())).unwrap();
+    let Ok(Output::Record(record)) = response.result else { panic!("expected the signing record") };
+    assert_eq!((record.declaration, fixture.get_status().implementation), (Some(sign_first_swap(3)), Some(3)));
 }

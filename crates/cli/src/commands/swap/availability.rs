@@ -25,8 +25,8 @@ pub enum UnavailableValidators {
     Swapped(Vec<ValidatorId>),
     #[error(
         "this swap might halt finality: no listed node knows which validators vote, because each is syncing, stalled, \
-         isolated, or an observer that does not reach every validator. Nothing was swapped. Swap through the API of a live \
-         validator, or add --allow-no-quorum"
+         isolated, without its signer, or an observer that does not reach every validator. Nothing was swapped. Swap at the \
+         node that holds the signer, or through the API of a live validator, or add --allow-no-quorum"
     )]
     Unknown,
 }

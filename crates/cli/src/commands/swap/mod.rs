@@ -195,8 +195,8 @@ fn swap_through_sockets(arguments: &Arguments) -> Result<ExitCode> {
     }
     print_line!(
         "\nOutcome unknown: the signers of validators {unconfirmed:?} have not stored the swap. It takes effect once the \
-         node that accepted it holds the signer. If a standby holds the signer, repeat the swap there. {} other swaps \
-         are confirmed.",
+         node that accepted it holds the signer, unless that has stored another swap. If another node holds the signer, \
+         repeat the swap there. {} other swaps are confirmed.",
         accepted.len() - unconfirmed.len()
     );
     Ok(UNKNOWN_OUTCOME_STATUS.into())
