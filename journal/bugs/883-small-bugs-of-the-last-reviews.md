@@ -77,13 +77,13 @@ Model testers and reviewers found them, on 04284e4 and in the fixes since.
 
 ## Open
 
-These have no expected-failure test. "Run" means that a tester saw it, often once. "Read" means from the code or specification.
+`test_bug_883_simultaneous_openings.py` is the expected-failure test. "Run" means that a tester saw it, often once. "Read" means from the code or specification.
 "Earlier" means that it was reported on 04284e4, has no known fix, and was not run again.
 
 | Nodes | Evidence |
 |---|---|
-| `account_openings_per_hour` gives each node's burst to simultaneous openings. An exact limit needs a consensus rule | Read |
+| `account_openings_per_hour` gives each node's burst to simultaneous openings. A node must admit openings in a halt or partition, where it cannot learn of the others', and every admitted transaction is executed. So an exact limit needs a new execution rule in all four executors | Run |
 
-The files of bugs [857](857-rotation-drops-backlog-of-returning-successors.md), [858](858-abandon-block-refuses-signer-ahead.md),
+The files of bugs [857](857-rotation-drops-backlog-of-returning-successors.md),
 [860](860-rolling-upgrade-halts-chain.md) and [861](861-standby-loses-reported-swap.md) have their remaining limits.
 The former owner's restart in 857 has only a protocol test.

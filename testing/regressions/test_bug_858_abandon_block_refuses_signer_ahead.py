@@ -8,7 +8,6 @@ import pytest
 from cluster import Cluster
 from cluster_operations import configure_remote_signer, wait_for_round
 from polling import wait_for_value
-from regression import check_regression, mark_known_bug
 
 
 def back_up_nodes(cluster: Cluster) -> None:
@@ -54,7 +53,6 @@ def get_certified_round(cluster: Cluster, height: int) -> int:
     return int(cluster.wait_for_json(0, f"/v1/blocks/{height}")["certificate"]["round"])
 
 
-@mark_known_bug(858)
 @pytest.mark.extended("waits for 20 failed rounds, which can take over two minutes")
 def test_bug_858_signer_signs_no_round_of_an_abandoned_height_again():
     """Every certificate has the vote of validator 0, which takes part in each round up to the first certificate's."""
@@ -76,5 +74,4 @@ def test_bug_858_signer_signs_no_round_of_an_abandoned_height_again():
         signed_round = get_certified_round(cluster, height)
         assert restore_and_abandon(cluster, signer_command)[0] == height
         cluster.wait_for_height(height, 0)
-        with check_regression():
-            assert get_certified_round(cluster, height) > signed_round
+        assert get_certified_round(cluster, height) > signed_round

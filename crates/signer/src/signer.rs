@@ -343,6 +343,10 @@ impl Signer {
     }
 
     fn close_slots(&mut self, last_slot: (Height, Round)) {
+        // Above the current height, only foreign votes close slots, and G12 may forget those.
+        if self.record.used_slot.0 < last_slot.0 && self.record.used_slot.0 <= self.get_height() {
+            self.record.round_history.record_slot(self.record.used_slot);
+        }
         self.record.used_slot = self.record.used_slot.max(last_slot);
         self.open_slot = None;
     }

@@ -129,8 +129,9 @@ fn decode_record(directory: &DataDirectory, bytes: &[u8]) -> Result<Option<(Opti
     match u32::deserialize(&mut content) {
         Ok(RECORD_VERSION) => Ok(decode_current(content)),
         Ok(3) => {
-            let SignerRecord { abandoned_slots, permitted_height, .. } = SignerRecord::default();
-            let stored = decode_current(&[content, &encode(&(abandoned_slots, permitted_height))].concat());
+            let SignerRecord { abandoned_slots, permitted_height, round_history, .. } = SignerRecord::default();
+            let stored =
+                decode_current(&[content, &encode(&(abandoned_slots, permitted_height, round_history))].concat());
             Ok(stored.map(|(identity, record)| (identity, infer_permitted_height(record))))
         }
         Ok(2) => {

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    CertifiedHeader, Declaration, Domain, Hash, Height, Proposal, PublicKey, Round, RoundCertificate, Signable, Signed,
-    SigningRecord, ValidBlock,
+    CertifiedHeader, Declaration, Domain, Hash, Height, Proposal, PublicKey, Round, RoundCertificate, RoundHistory,
+    Signable, Signed, SigningRecord, ValidBlock,
 };
 
 /// Synced before any signature is released. The default stands for a missing or damaged record.
@@ -34,6 +34,8 @@ pub struct SignerRecord {
     pub abandoned_slots: Vec<(Height, Round)>,
     /// The latest height at which only an operator's permit ended the recovery of an incomplete record.
     pub permitted_height: Option<Height>,
+    /// The former values of `used_slot`. They matter only after [`Self::abandon_height`].
+    pub round_history: RoundHistory,
 }
 
 impl SignerRecord {
@@ -50,14 +52,16 @@ impl SignerRecord {
                 declaration: self.declaration.take(),
                 abandoned_slots: self.abandoned_slots.iter().copied().filter(|slot| slot.0 > height).collect(),
                 permitted_height: self.permitted_height,
+                round_history: std::mem::take(&mut self.round_history),
                 ..Self::default()
             };
         }
     }
 
-    /// The last round of `height` that `abandoned_slots` closes.
+    /// The last round of `height` that `abandoned_slots` or `round_history` closes.
     pub fn find_abandoned_round(&self, height: Height) -> Option<Round> {
-        self.abandoned_slots.iter().filter(|slot| slot.0 == height).map(|(_, round)| *round).max()
+        let rounds = self.abandoned_slots.iter().filter(|slot| slot.0 == height).map(|(_, round)| *round);
+        rounds.chain(self.round_history.find_last_round(height)).max()
     }
 
     /// Decodes a version 2 record, which could hold a proposal that was signed before its parent was final. Round 0 of
@@ -78,6 +82,7 @@ impl SignerRecord {
             declaration,
             abandoned_slots: Vec::new(),
             permitted_height: None,
+            round_history: RoundHistory::default(),
         })
     }
 }

@@ -141,3 +141,21 @@ fn test_bug_859_abandoning_the_parent_keeps_the_used_rounds_closed() {
     fixture.recover_with(&PEERS, (2, 0));
     assert_eq!((fixture.get_status().height, fixture.get_status().first_open_round), (2, 9));
 }
+
+#[test]
+fn test_bug_858_rounds_below_the_parent_stay_closed_after_abandonment() {
+    let mut fixture = Fixture::start_active();
+    let mut parents = Vec::new();
+    for round in [3, 8, 1, 1, 1] {
+        fixture.end_round(round - 1, &PEERS).unwrap();
+        fixture.request_vote(qledger_types::Phase::Prevote, &fixture.build_valid(round, 1)).unwrap();
+        parents.extend(fixture.synced_record.parent.clone());
+        fixture.enter_next_height(&PEERS);
+    }
+    fixture.synced_record.abandon_height(2);
+    fixture.restart_signer();
+    for (parent, expected) in parents.into_iter().zip([(2, 4), (3, 9), (4, 2)]) {
+        fixture.send_request(Request::EnterHeight { parent, membership: None }).unwrap();
+        assert_eq!((fixture.get_status().height, fixture.get_status().first_open_round), expected);
+    }
+}
