@@ -15,6 +15,9 @@ def start_primary_and_standby(cluster):
     cluster.start_network()
     cluster.start_nodes(STANDBY)
     wait_for_value(lambda: "standby" in (cluster.get_status(STANDBY, "problem") or ""))
+    # The socket refuses every request until the replica has started.
+    dry_run = SWAP_COMMAND.format(STANDBY, "paged") + " --allow-no-quorum --dry-run"
+    wait_for_value(lambda: cluster.try_command(dry_run).returncode == 0)
 
 
 @pytest.mark.parametrize("restarts_standby", [False, True])
