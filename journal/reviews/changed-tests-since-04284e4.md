@@ -181,6 +181,8 @@ Verdicts are from reading, unless a run is named. No test or defect patch was de
 - `test_bug_103_*`, `test_bug_422_*`, `test_bug_916_*`, `test_bug_917_*`, `test_history_scenario.py` | more cases, or a new parameter whose default is the earlier value. 422 first waits for its nodes | as strict or stricter
 - `test_bug_910_primary_replaces_an_isolated_standby_and_*` | peers may not dial the standby, as N26 would let them | as strict: the standby stays isolated
 - `test_bug_895_*` | the true validators prune block 1 in two cases, after those had failed with the other stop message | the same assertions, but narrower: block sync no longer races the state sync. The third case covers block sync alone
+- `test_bug_703_simultaneous_*`, `test_bug_858_signer_signs_*`, `test_bug_889_*after_its_restart` | lost their marks, with the same assertions. 703 gained a case with declarations, as an expected failure | stricter
+- replica fixtures, `message_encodings.rs`, simulator `adversary.rs` | follow the new field `is_clock_confirmed` | as strict
 
 ### The tester's own change, which needs another reviewer
 - history checker | accepts a 503 `history_incomplete` for a JSON submission, which `docs/api.md` documents. It has the conditions of refusal 11: a unique body, a node that lost its disk,
