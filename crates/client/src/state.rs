@@ -16,6 +16,16 @@ use crate::{ClientError, ClientOptions, ProofError, StateLocation, VerifiedHeade
 const CONFLICT_SCAN_INTERVAL: Duration = Duration::from_secs(1);
 const MIN_STORE_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_WRITE_RETRY_DELAY: Duration = Duration::from_millis(10);
+const MAX_WRITE_BACKOFF: Duration = Duration::from_secs(10);
+
+/// Follows a write that another writer interrupted. Without it, they can keep deleting each other's files (K2).
+#[derive(Clone, Copy)]
+struct WriteBackoff {
+    /// It applies only while this head is stored.
+    stored: Option<HeadSummary>,
+    max_delay: Duration,
+    end: Instant,
+}
 
 /// What this user has verified about one chain. It contacts no node.
 pub struct ChainState {
@@ -25,6 +35,7 @@ pub struct ChainState {
     stored: Mutex<Option<HeadSummary>>,
     /// Lets concurrent calls share one write. A blocking task holds it, so it needs no expiry.
     writer: Lease,
+    write_backoff: Mutex<Option<WriteBackoff>>,
     /// For one load or save of the head.
     timeout: Duration,
     conflict: OnceLock<ClientError>,
@@ -40,6 +51,7 @@ impl ChainState {
             store,
             stored: None.into(),
             writer: Lease::default(),
+            write_backoff: None.into(),
             timeout: ClientOptions::default().timeout,
             conflict: OnceLock::new(),
             next_conflict_scan: Instant::now().into(),
@@ -226,9 +238,18 @@ impl ChainState {
         let Some(head) = head.filter(|head| head.header.height > stored_height) else { return Ok(true) };
         let (height, block_hash) = (head.header.height, head.certificate.value.block_hash);
         let summary = HeadSummary { version: STATE_VERSION, height, block_hash, transition_count };
+        let (backoff, start) = (self.write_backoff.lock().filter(|backoff| backoff.stored == stored), Instant::now());
+        if backoff.is_some_and(|backoff| start < backoff.end) {
+            return Ok(false);
+        }
         let is_written = store.replace_head(stored, &summary, &head, &transitions)?;
         if is_written {
             *self.stored.lock() = Some(summary);
+        } else {
+            let doubled_delay = backoff.map_or(Duration::ZERO, |backoff| backoff.max_delay * 2);
+            let max_delay = doubled_delay.max(start.elapsed() * 4).min(MAX_WRITE_BACKOFF);
+            let end = Instant::now() + max_delay.mul_f64(rand::random());
+            *self.write_backoff.lock() = Some(WriteBackoff { stored, max_delay, end });
         }
         Ok(is_written)
     }

@@ -21,6 +21,7 @@ MAX_SUMMARY_SIZE = 1024
 # How soon a running client notices a conflict that another process has saved.
 CONFLICT_SCAN_INTERVAL_S = 1.0
 MAX_WRITE_RETRY_DELAY_S = 0.01
+MAX_WRITE_BACKOFF_S = 10.0
 
 
 class Versioned(msgspec.Struct):
@@ -48,6 +49,15 @@ class TrustedRecord(Versioned):
 NO_HEAD = HeadSummary(STATE_VERSION, 0, "", 0)
 
 
+class WriteBackoff(msgspec.Struct):
+    """Follows a write that another writer interrupted. Without it, they can keep deleting each other's files (K2)."""
+
+    # It applies only while this head is stored.
+    stored: HeadSummary
+    max_delay_s: float = 0.0
+    end_time: float = 0.0
+
+
 def get_default_directory() -> Path:
     # The XDG specification requires that a relative path be ignored.
     state_home = Path(os.environ.get("XDG_STATE_HOME", ""))
@@ -62,6 +72,7 @@ class ChainState:
         # The head file as this process last loaded or wrote it.
         self._stored = NO_HEAD
         self._exported: HeadSummary | None = None
+        self._backoff = WriteBackoff(NO_HEAD)
         self._lock = threading.Lock()
         self._conflict: ConflictError | None = None
         self._next_scan_time = time.monotonic()
@@ -202,6 +213,9 @@ class ChainState:
         head, transitions = self._chain.get_snapshot()
         if head is None or head.header.height <= self._stored.height:
             return True
+        backoff = self._backoff if self._backoff.stored == self._stored else WriteBackoff(self._stored)
+        if (start_time := time.monotonic()) < backoff.end_time:
+            return False
         files = {
             f"transition-{transition.membership.epoch}.json": msgspec.json.encode(transition)
             for transition in transitions[self._stored.transition_count :]
@@ -211,6 +225,8 @@ class ChainState:
         # The head file is the commit record, so the transitions that it counts are written first.
         files[self._head_path.name] = msgspec.json.Encoder().encode_lines([summary, head])
         if not replace_files_if(self.directory, files, lambda: self._read_summary() == self._stored):
+            max_delay_s = min(max(2 * backoff.max_delay_s, 4 * (time.monotonic() - start_time)), MAX_WRITE_BACKOFF_S)
+            self._backoff = WriteBackoff(self._stored, max_delay_s, time.monotonic() + random.uniform(0, max_delay_s))
             return False
         self._stored = summary
         return True

@@ -1,0 +1,43 @@
+"""Processes that share a state directory must not keep deleting each other's pending files (K2)."""
+
+import os
+import subprocess
+import sys
+
+import pytest
+
+import qledger
+from cluster import Cluster
+from process_faults import build_slow_sync_environment
+
+PROCESS_COUNT, TRANSITION_COUNT, SYNC_DELAY_MS, TIMEOUT_S = 8, 4, 50, 30
+SDK_PROGRAM = f"""
+import sys
+from qledger import Client, read_genesis
+with Client(read_genesis("genesis.json"), sys.argv[1:], timeout_s={TIMEOUT_S}) as client:
+    client.get_account(1)
+"""
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    with Cluster() as cluster:
+        cluster.start_network()
+        for account in range(20, 20 + TRANSITION_COUNT):
+            cluster.record_change(f"membership propose member bank-{account} --account={account}")
+        yield cluster
+
+
+@pytest.mark.parametrize("caller", ["command", "sdk"])
+def test_bug_949_concurrent_processes_store_the_head_on_a_slow_disk(cluster, caller):
+    (signal_path := cluster.directory / "slow").touch()
+    environment = cluster.build_environment([0], machine=caller)
+    environment |= build_slow_sync_environment(signal_path, SYNC_DELAY_MS)
+    environment["PYTHONPATH"] = os.path.dirname(qledger.__path__[0])
+    command = {
+        "command": [cluster.program, "balance", "1", f"--timeout={TIMEOUT_S}"],
+        "sdk": [sys.executable, "-c", SDK_PROGRAM, cluster.get_url(0)],
+    }[caller]
+    processes = [subprocess.Popen(command, cwd=cluster.directory, env=environment) for _ in range(PROCESS_COUNT)]
+    assert [process.wait() for process in processes] == [0] * PROCESS_COUNT
+    assert len(list(cluster.directory.glob(f"state-{caller}/**/transition-*.json"))) == TRANSITION_COUNT
