@@ -2,45 +2,73 @@
 
 import re
 import time
+import uuid
 
 import pytest
 
 from cluster import Cluster, send_request
 from cluster_clients import create_client, create_genesis_sender, settle_transactions
+from devnet_process import wait_until
 from proxies import start_http_proxy
 
 ENTRY_COUNT = 300
+MAX_SHORT_PAGES = 20
+
+
+def start_network_with_entries(cluster):
+    cluster.start_network()
+    transfers = create_genesis_sender(cluster, 4).sign_transfers(cluster.get_height(), ENTRY_COUNT)
+    cluster.wait_for_height(settle_transactions(cluster, 0, transfers), *cluster.indexes)
 
 
 @pytest.fixture(scope="module")
 def cluster():
     with Cluster() as cluster:
-        cluster.start_network()
-        transfers = create_genesis_sender(cluster, 4).sign_transfers(cluster.get_height(), ENTRY_COUNT)
-        cluster.wait_for_height(settle_transactions(cluster, 0, transfers), *cluster.indexes)
+        start_network_with_entries(cluster)
         yield cluster
 
 
-@pytest.mark.parametrize("caller", ["command", "sdk"])
-def test_bug_905_statement_continues_at_another_node(cluster, caller):
-    page_nodes = []
+@pytest.fixture(scope="module")
+def halted_cluster():
+    with Cluster() as cluster:
+        start_network_with_entries(cluster)
+        # Two implementations finalize nothing, but have the stake that confirms a read.
+        cluster.stop_processes(2, 3)
+        wait_until(lambda: all(cluster.get_status(index, "finality_age_ms") > 2000 for index in (0, 1)))
+        yield cluster
+
+
+def assert_statement_continues(cluster, caller, node_count, delay_s):
+    """The faulty node is whichever gets the first page. It sends one entry after `delay_s`."""
+    page_nodes, machine = [], str(uuid.uuid4())
 
     def start_proxy(index):
         def handle_request(path, body, forward):
             if "/statement" not in path:
                 return forward(index)
             page_nodes.append(index)
-            # The faulty node is whichever the client prefers.
-            if index == page_nodes[0]:
-                time.sleep(0.05)
+            # The limit only shortens a run that has already failed.
+            if index == page_nodes[0] and page_nodes.count(index) <= MAX_SHORT_PAGES:
+                time.sleep(delay_s)
                 path = re.sub(r"limit=\d+", "limit=1", path)
             return send_request(cluster.get_url(index), path)
 
         return start_http_proxy(cluster, handle_request)
 
-    nodes = list(map(start_proxy, range(3)))
+    nodes = list(map(start_proxy, range(node_count)))
     if caller == "command":
-        entries = cluster.run_command("statement 4", nodes=nodes).splitlines()[1:]
+        entries = cluster.run_command("statement 4", nodes=nodes, machine=machine).splitlines()[1:]
     else:
-        entries = list(create_client(cluster, nodes).iterate_statement(4))
-    assert len(entries) == ENTRY_COUNT and page_nodes.count(page_nodes[0]) < ENTRY_COUNT / 2
+        entries = list(create_client(cluster, nodes, machine).iterate_statement(4))
+    assert len(entries) == ENTRY_COUNT and page_nodes.count(page_nodes[0]) < MAX_SHORT_PAGES
+
+
+@pytest.mark.parametrize("caller", ["command", "sdk"])
+def test_bug_905_statement_continues_at_another_node(cluster, caller):
+    assert_statement_continues(cluster, caller, node_count=3, delay_s=0.05)
+
+
+@pytest.mark.parametrize("caller", ["command", "sdk"])
+def test_bug_928_statement_continues_at_another_node_during_a_halt(halted_cluster, caller):
+    """During `delay_s` the client probes every node, and each reports the halt."""
+    assert_statement_continues(halted_cluster, caller, node_count=2, delay_s=0.5)

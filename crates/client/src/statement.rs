@@ -5,7 +5,7 @@ use qledger_types::{AccountId, Receipt};
 use tokio::time::Instant;
 
 use crate::fetch::ReceiptClaim;
-use crate::{Client, ClientError, RawClient, RequestKind};
+use crate::{Client, ClientError, RawClient};
 
 impl Client {
     /// Up to `limit` entries, each proved, and numbered from `after_entry + 1` without a gap. The page ends early once
@@ -61,7 +61,7 @@ impl Client {
             let next_after_entry = (last_entry < entry_count).then_some(last_entry);
             Ok((StatementPage { account: id, height, entry_count, entries, next_after_entry }, receipts))
         };
-        let page = self.node_set.run_hedged_from(first_index, RequestKind::Download, attempt).await?;
+        let page = self.node_set.run_hedged_page(first_index, attempt).await?;
         self.state.save_head().await.map(|()| page)
     }
 

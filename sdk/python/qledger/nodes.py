@@ -138,11 +138,12 @@ class NodeSet:
         return next((url for url in urls if ranks[url] <= (best_rank, shortest_s + ROUND_TRIP_MARGIN_S)), None)
 
     def select_page_url(self) -> str | None:
-        """Return the healthy node for the next page of a statement, by the rates of their latest pages (K29)."""
-        rates = {
-            url: self.health[url].timing.get_page_rate() for url in self.urls if self.get_rank(url) == Rank.HEALTHY
-        }
-        highest = max(rates.values(), default=0.0)
+        """Return the node for the next page of a statement, by the rates of their latest pages (K29).
+
+        `Rank` only breaks ties: a halted node serves history as fast, and a faulty one can report that it is healthy.
+        """
+        rates = {url: (self.is_available(url), self.health[url].timing.get_page_rate()) for url in self.urls}
+        highest = max(rates.values())
         return self.select_url([url for url, rate in rates.items() if rate == highest])
 
     def is_available(self, url: str) -> bool:

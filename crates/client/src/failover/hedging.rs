@@ -55,8 +55,9 @@ struct Call<'a> {
     kind: RequestKind,
     start: Instant,
     first_index: usize,
-    /// Asked first while it is healthy, even if another node is nearer.
+    /// Asked first while its health is no worse than `worst_pinned_health`, even if another node is nearer.
     pinned_index: Option<usize>,
+    worst_pinned_health: NodeHealth,
     expected_count: usize,
     /// How many attempts should be open or answered. Each hedge adds one.
     target_count: usize,
@@ -89,6 +90,17 @@ impl NodeSet {
         attempt: impl Fn(usize) -> F,
     ) -> Result<T, ClientError> {
         let call = Call { pinned_index: Some(first_index), ..Call::new(self, kind, first_index, 1) };
+        Ok(call.run_attempts(attempt).await?.remove(0).1)
+    }
+
+    /// Like [`Self::run_hedged_from`], but starts at `first_index` even if that node is not healthy.
+    pub(crate) async fn run_hedged_page<T, F: Future<Output = Result<T, ClientError>>>(
+        &self,
+        first_index: usize,
+        attempt: impl Fn(usize) -> F,
+    ) -> Result<T, ClientError> {
+        let call = Call::new(self, RequestKind::Download, first_index, 1);
+        let call = Call { pinned_index: Some(first_index), worst_pinned_health: NodeHealth::Unavailable, ..call };
         Ok(call.run_attempts(attempt).await?.remove(0).1)
     }
 
@@ -130,6 +142,7 @@ impl<'a> Call<'a> {
             hedge_count: 0,
             check_time: Instant::now() + HEDGE_CHECK_INTERVAL,
             pinned_index: None,
+            worst_pinned_health: NodeHealth::Healthy,
             backoff_end: None,
             attempts,
             last_error: None,
@@ -190,7 +203,7 @@ impl<'a> Call<'a> {
     fn select_node(&self, has_answer: bool) -> Option<(usize, Instant)> {
         let is_untried = |index: &usize| self.attempts.iter().all(|attempt| attempt.node_index != *index);
         let untried = (self.pinned_index.filter(is_untried))
-            .filter(|index| self.node_set.get_health(*index) == NodeHealth::Healthy)
+            .filter(|index| self.node_set.get_health(*index) <= self.worst_pinned_health)
             .or_else(|| self.node_set.select_node(self.node_set.list_indexes(self.first_index).filter(is_untried)));
         if has_answer {
             return untried.filter(|index| self.node_set.is_available(*index)).map(|index| (index, Instant::now()));

@@ -86,17 +86,16 @@ impl NodeSet {
     }
 
     /// The node for the next page of a statement. A page's duration depends on its size, so the rates decide (K29).
+    /// Health only breaks ties: a halted node serves history as fast, and a faulty one can report that it is healthy.
     pub(crate) fn select_page_node(&self) -> usize {
-        let get_rate = |index: usize| {
+        let get_rank = |index: usize| {
             let rate = self.nodes[index].timing.lock().page_rate.filter(|(expiry, _)| Instant::now() < *expiry);
-            (index, rate.map_or(f64::INFINITY, |(_, rate)| rate))
+            (index, (self.is_available(index), rate.map_or(f64::INFINITY, |(_, rate)| rate)))
         };
-        let indexes = self.list_indexes(self.preferred_index.load(Ordering::Relaxed));
-        let rates =
-            Vec::from_iter(indexes.filter(|index| self.get_health(*index) == NodeHealth::Healthy).map(get_rate));
-        let highest = rates.iter().map(|(_, rate)| *rate).fold(0.0, f64::max);
-        self.select_node(rates.iter().filter(|(_, rate)| *rate >= highest).map(|(index, _)| *index))
-            .unwrap_or_else(|| self.preferred_index.load(Ordering::Relaxed) % self.count_nodes())
+        let ranks = Vec::from_iter(self.list_indexes(self.preferred_index.load(Ordering::Relaxed)).map(get_rank));
+        let highest =
+            ranks.iter().fold((false, 0.0), |highest, &(_, rank)| if rank > highest { rank } else { highest });
+        self.select_node(ranks.iter().filter(|(_, rank)| *rank >= highest).map(|(index, _)| *index)).unwrap_or(0)
     }
 
     pub(crate) fn record_page(&self, index: usize, entry_count: usize, is_short: bool, duration: Duration) {
