@@ -27,15 +27,22 @@ For a row that an earlier release added, see [bug 111](111-mixed-versions-pay-ro
 After an upgrade to rule version 3, nodes refuse all batch lookups with the headers of an earlier Rust client. It then signs nothing, and exits with 3.
 Under rule version 2 that refusal would stop every member's commands as soon as the nodes are upgraded, so the case remains until `qledger upgrade`. A proxy that adds `User-Agent` also defeats it.
 
-**It added the row, and the edit changes the sender.** Nothing led to that sender. An edit of a batch from before rule version 3 now also reads the statements of the added rows' recipients.
+**Open.** No exact fix of that case exists. Two machines with an earlier release run no code of this one, and a node sees the same requests for an edit as for a row of another batch, because a reference is a hash of the unpublished batch id.
+If this release added the row, its marker could publish the batch id for the nodes to test every transfer against. That needs a new index in each node, does not cover a node that lies, and was not built.
 
-An edit of both accounts remains. The ledger indexes a transfer only by its two accounts, and the edit names neither.
+**It added the row, and the edit changes the sender.** Nothing led to that sender. The ledger indexes a transfer only by its two accounts, and an edit can change both.
 
 | Option | Result |
 |---|---|
-| Read every block since the batch began | 1.3 billion transfers a day at the peak rate, with up to 128 hashes each (calculated) |
+| Read the statements of the added rows' recipients | The first fix. It missed an edit of both accounts. It also skipped a batch of rule version 3, like the shortcut that reopened [bug 880](880-earlier-pay-leaves-senders-unmarked-under-version-3.md) |
 | Refuse every added row in a batch from before rule version 3 | No batch could be corrected before the upgrade, not even on one machine |
+| Read every block since the batch began, on any chain that ran rule version 2 | The cost would never end, and after the upgrade only a proxy or a lying node lets an earlier release add a row |
+| **Read every block through one `max_lifetime` after the upgrade, and the recipients' statements from there on** | Chosen. Blocks show each sender's rejections, which bound its generations, so most transfers need one hash instead of 128 |
 
-**Test.** `testing/regressions/test_bug_107_*`. The two remaining cases are expected failures.
+An edit of both accounts therefore remains only for a row that an earlier release added after the upgrade, by evading the refusal. Both searches find only the first of several equal rows.
 
-**Cost** (counted). That edit reads each such recipient's statement since the batch began. After the upgrade, the other commands of earlier releases cannot look up a reference either.
+**Test.** `testing/regressions/test_bug_107_*`. Without the scan, the edits of both accounts were paid. The case of an earlier release that pays the edit is an expected failure.
+
+**Cost.** Such an edit takes time in proportion to the batch's age. After about 1,200 blocks with 150,000 transfers, it took 1.34, 0.98 and 1.10 s, against 1.45, 0.44 and 0.88 s without the scan (measured alternately, over loopback, on a loaded machine).
+With four blocks per round trip of 40 ms, a day of 1 s blocks takes at least 14 minutes, and at the peak rate it has 1.3 billion receipts (calculated).
+Any account's row with the same batch id and no marker of another file now stops the edit, which then needs a new batch. After the upgrade, the other commands of earlier releases cannot look up a reference either.

@@ -20,10 +20,15 @@ def upgrade_rules(cluster):
     cluster.wait_for_blocks(0, 3)
 
 
-def add_row_as_earlier_release(cluster, sender, recipient, amount):
+def derive_row_reference(sender, recipient, amount, generation):
+    data = struct.pack("<I10sIIQII", 10, b"payroll-01", sender, recipient, amount, 0, generation)
+    return compute_hash(0x31, data)[:16].hex()
+
+
+def add_row_as_earlier_release(cluster, sender, recipient, amount, generation=0):
     """04284e4 sent only the row (K22), and recorded no version."""
-    reference = compute_hash(0x31, struct.pack("<I10sIIQII", 10, b"payroll-01", sender, recipient, amount, 0, 0))[:16]
-    cluster.run_command(f"transfer --from={sender} --to={recipient} --amount={amount} --reference={reference.hex()}")
+    reference = derive_row_reference(sender, recipient, amount, generation)
+    cluster.run_command(f"transfer --from={sender} --to={recipient} --amount={amount} --reference={reference}")
 
 
 @pytest.mark.extended("needs d329190 and 04284e4")
@@ -78,12 +83,32 @@ def test_bug_107_edit_of_the_sender_of_an_unrecorded_row_is_refused(is_upgraded)
         assert cluster.get_balance(6) - balance == 700
 
 
-@KNOWN_BUG
-def test_bug_107_edit_of_both_accounts_of_an_unrecorded_row_is_refused():
+@pytest.mark.parametrize("is_upgraded", [False, True])
+@pytest.mark.parametrize("generation", [0, 2])
+def test_bug_107_edit_of_both_accounts_of_an_unrecorded_row_is_refused(is_upgraded, generation):
     with Cluster("--rule-version=2") as cluster:
         cluster.start_network()
         assert pay_rows(cluster, "b", FIRST_ROWS) == 0
+        for earlier_generation in range(generation):
+            reference = derive_row_reference(2, 6, 700, earlier_generation)
+            line = f"transfer --from=2 --to=6 --amount=700 --reference={reference} --deadline=2020-01-01T00:00:00Z"
+            cluster.run_command(line, expected_status=1)
+        add_row_as_earlier_release(cluster, 2, 6, 700, generation)
+        if is_upgraded:
+            upgrade_rules(cluster)
+        balance = cluster.get_balance(7)
+        assert pay_rows(cluster, "b", [*FIRST_ROWS, (3, 7, 700)]) == 3
+        assert cluster.get_balance(7) == balance
+        assert pay_rows(cluster, "b", [*FIRST_ROWS, (2, 6, 700), (3, 7, 700)]) == 0
+
+
+def test_bug_107_edit_of_the_sender_is_refused_in_a_batch_of_rule_version_3():
+    """An earlier release can add the row through a proxy that adds `User-Agent`."""
+    with Cluster("--rule-version=2", interval_ms=100) as cluster:
+        cluster.start_network()
+        cluster.record_change("upgrade --max-lifetime-ms=10000")
+        cluster.wait_for_blocks(0, 110)
+        assert pay_rows(cluster, "b", FIRST_ROWS) == 0
         add_row_as_earlier_release(cluster, 2, 6, 700)
-        status = pay_rows(cluster, "b", [*FIRST_ROWS, (3, 7, 700)])
-        with check_regression():
-            assert status == 3
+        assert pay_rows(cluster, "b", [*FIRST_ROWS, (3, 6, 750)]) == 3
+        assert pay_rows(cluster, "b", [*FIRST_ROWS, (2, 6, 700), (3, 6, 750)]) == 0

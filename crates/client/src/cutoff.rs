@@ -213,8 +213,9 @@ impl Client {
         Ok(())
     }
 
-    /// Downloads finalized blocks in batches. No request is open between items, so a slow consumer causes no timeout.
-    pub(crate) fn stream_blocks(
+    /// Downloads and verifies the receipts of finalized blocks in batches. No request is open between items, so a slow
+    /// consumer causes no timeout.
+    pub fn stream_blocks(
         &self,
         heights: RangeInclusive<Height>,
     ) -> impl Stream<Item = Result<(VerifiedHeader, Vec<Receipt>), ClientError>> + Unpin {

@@ -1,19 +1,27 @@
 //! Finds rows that an earlier release paid from a version of the file that the ledger does not record (K23).
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use anyhow::{Context, Result, bail};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use qledger_client::{CheckOptions, ClientError, Payment, SentPayments, TransactionOutcome};
+use qledger_client::{CheckOptions, ClientError, Payment, PaymentWindow, SentPayments, TransactionOutcome};
 use qledger_schema::{Direction, ReceiptView};
 use qledger_types::{AccountId, Height, Reference, TransactionKind};
 
 use super::attempt::Attempt;
-use super::batch::{Order, Registration, RowId};
+use super::batch::{MAX_GENERATIONS, Order, Registration, RowId};
 use super::sender::{CHUNK_SIZE, Sender};
+use crate::output::print_progress;
 
 /// Each takes several round trips, also for an empty statement.
 pub const MAX_CONCURRENT_SEARCHES: usize = 32;
+const BLOCKS_PER_PROGRESS_LINE: Height = 4096;
+
+/// Earlier releases refuse a genesis of rule version 3. After an upgrade, nodes refuse them only by their request
+/// headers, which a proxy can change.
+fn allows_earlier_releases(window: &PaymentWindow) -> bool {
+    window.rule_version < 3 || window.last_unprotected_height > 0
+}
 
 impl Sender {
     /// Fails if a sender has paid a row of this batch that neither the file nor the journal has.
@@ -30,10 +38,8 @@ impl Sender {
         };
         let last_height = self.client.get_verified_height();
         let mut row = self.find_unknown_row(after_height, last_height).await?;
-        let window = self.client.get_window()?;
-        // Nodes refuse `pay` of an earlier release under rule version 3.
-        if row.is_none() && (window.rule_version < 3 || after_height < window.last_unprotected_height) {
-            row = self.find_row_of_other_sender(registration, after_height).await?;
+        if row.is_none() && allows_earlier_releases(&self.client.get_window()?) {
+            row = self.find_row_of_other_sender(registration, after_height, adds_rows).await?;
         }
         if let Some(RowId { from, to, amount, .. }) = row {
             bail!(
@@ -45,12 +51,11 @@ impl Sender {
     }
 
     /// Fails if a sender without a marker has paid a row of this batch. Earlier releases mark only the 16 lowest
-    /// senders of a file. They run on any chain whose genesis has a rule version below 3: after the upgrade, a node's
-    /// refusal depends on their request headers, which a proxy can change.
+    /// senders of a file.
     pub async fn check_unmarked_senders(&self) -> Result<()> {
         let window = self.client.get_window()?;
         let after_height = self.get_bound().await?.unwrap_or(0).max(window.upgrade_height);
-        if after_height >= window.height || (window.rule_version >= 3 && window.last_unprotected_height == 0) {
+        if after_height >= window.height || !allows_earlier_releases(&window) {
             return Ok(());
         }
         let row = self.find_unknown_row(after_height, window.height).await;
@@ -65,17 +70,19 @@ impl Sender {
         Ok(())
     }
 
-    fn is_row_reference(&self, row: RowId, reference: Reference) -> bool {
-        let mut orders = Order { row, generation: 0, unused_through: None }.list_generations();
+    fn is_row_reference(&self, row: RowId, reference: Reference, max_generation: u32) -> bool {
+        let orders = Order { row, generation: 0, unused_through: None }.list_generations();
+        let mut orders = orders.take_while(|order| order.generation <= max_generation);
         orders.any(|order| order.derive_reference(&self.batch_id) == reference)
     }
 
-    /// A row of this batch that the recipient of an unpaid, added row has received from a sender that neither the file
-    /// nor the journal has. The added row may be its edit.
+    /// A paid row of this batch whose sender neither the file nor the journal has. An unpaid, added row may be its edit,
+    /// and without `adds_rows` a retried row may be its original.
     async fn find_row_of_other_sender(
         &self,
         registration: &Registration,
         after_height: Height,
+        adds_rows: bool,
     ) -> Result<Option<RowId>> {
         let (rows, matches) = (self.get_rows(), self.match_rows()?);
         let (mut senders, mut recipients) = (BTreeSet::from_iter(rows.iter().map(|row| row.from)), BTreeSet::new());
@@ -89,22 +96,76 @@ impl Sender {
             recipients.extend(added_rows.map(|(row, _)| row.to));
             senders.extend(journal.get_attempts().iter().map(|attempt| attempt.get_row().from));
         }
-        let searches =
-            Vec::from_iter(recipients.into_iter().map(|to| self.list_received_rows(to, after_height, &senders)));
+        if adds_rows && recipients.is_empty() {
+            return Ok(None);
+        }
+        let window = self.client.get_window()?;
+        // A row that was signed under rule version 2 can settle for one more lifetime.
+        let scan_end = match window.rule_version {
+            ..3 => window.height,
+            _ => window.height.min(window.last_unprotected_height + Height::from(window.max_lifetime)),
+        };
+        let scanned_rows = self.scan_paid_rows(after_height.max(window.upgrade_height), scan_end, &senders).await?;
+        if let Some(row) = self.find_row_of_batch(registration, scanned_rows).await? {
+            return Ok(Some(row));
+        }
+        let search_statement = |to| self.list_received_rows(to, after_height.max(scan_end), &senders);
+        let searches = Vec::from_iter(recipients.into_iter().map(search_statement));
         let mut results = stream::iter(searches).buffer_unordered(MAX_CONCURRENT_SEARCHES);
         while let Some(received_rows) = results.try_next().await? {
-            for row in received_rows {
-                // A batch id belongs to its sender, whose marker shows a batch of its own.
-                if self
-                    .find_batch_marker(registration, row.from)
-                    .await?
-                    .is_none_or(|marker| registration.is_marker(&marker))
-                {
-                    return Ok(Some(row));
-                }
+            if let Some(row) = self.find_row_of_batch(registration, received_rows).await? {
+                return Ok(Some(row));
             }
         }
         Ok(None)
+    }
+
+    /// Skips the `rows` whose sender has the marker of another file, because a batch id belongs to its sender.
+    async fn find_row_of_batch(&self, registration: &Registration, rows: Vec<RowId>) -> Result<Option<RowId>> {
+        for row in rows {
+            let marker = self.find_batch_marker(registration, row.from).await?;
+            if marker.is_none_or(|marker| registration.is_marker(&marker)) {
+                return Ok(Some(row));
+            }
+        }
+        Ok(None)
+    }
+
+    /// For each sender but `known_senders`, one row with this batch id that it has paid in these heights. It reads every
+    /// block, because the ledger indexes a transfer only by its two accounts.
+    async fn scan_paid_rows(
+        &self,
+        after_height: Height,
+        last_height: Height,
+        known_senders: &BTreeSet<AccountId>,
+    ) -> Result<Vec<RowId>> {
+        let describe_failure = || format!("cannot search blocks {} to {last_height} for rows", after_height + 1);
+        let mut blocks = self.client.stream_blocks(after_height + 1..=last_height);
+        // Each generation follows a rejection or cancel of its sender, so most transfers need one hash instead of 128.
+        let (mut unpaid_counts, mut rows) = (HashMap::<AccountId, u32>::new(), BTreeMap::new());
+        while let Some((header, receipts)) = blocks.try_next().await.with_context(describe_failure)? {
+            for receipt in receipts.iter().filter(|receipt| !known_senders.contains(&receipt.from.get())) {
+                let Some(id) = receipt.get_consumed_payment() else { continue };
+                if !receipt.is_settled() || receipt.get_kind() == Some(TransactionKind::Cancel) {
+                    let count = unpaid_counts.entry(id.from).or_default();
+                    *count = MAX_GENERATIONS.min(*count + 1);
+                } else if receipt.get_kind() == Some(TransactionKind::Transfer) {
+                    let row =
+                        RowId { from: id.from, to: receipt.to.get(), amount: receipt.amount.get(), occurrence: 0 };
+                    if self.is_row_reference(row, id.reference, unpaid_counts.get(&id.from).copied().unwrap_or(0)) {
+                        rows.insert(id.from, row);
+                    }
+                }
+            }
+            let block_count = header.height - after_height;
+            if block_count.is_multiple_of(BLOCKS_PER_PROGRESS_LINE) {
+                print_progress!(
+                    "{block_count} of {} blocks searched for rows of this batch",
+                    last_height - after_height
+                );
+            }
+        }
+        Ok(rows.into_values().collect())
     }
 
     async fn find_batch_marker(
@@ -135,7 +196,8 @@ impl Sender {
             for entry in page.entries.iter().filter(|entry| entry.kind == TransactionKind::Transfer) {
                 let Some(from) = entry.counterparty.filter(|from| !known_senders.contains(from)) else { continue };
                 let row = RowId { from, to, amount: entry.amount.0, occurrence: 0 };
-                if entry.direction == Direction::Credit && self.is_row_reference(row, entry.reference) {
+                if entry.direction == Direction::Credit && self.is_row_reference(row, entry.reference, MAX_GENERATIONS)
+                {
                     rows.insert(from, row);
                 }
             }
@@ -157,7 +219,7 @@ impl Sender {
             let (from, to, amount) = (receipt.from, receipt.to?, receipt.amount.0);
             let row =
                 (0..).map(|occurrence| RowId { from, to, amount, occurrence }).find(|row| !known_rows.contains(row))?;
-            self.is_row_reference(row, receipt.reference).then_some(row)
+            self.is_row_reference(row, receipt.reference, MAX_GENERATIONS).then_some(row)
         };
         let search_statement = |from: AccountId| async move {
             let inspect = |sent: &SentPayments| sent.list_receipts().find_map(find_row);
