@@ -29,4 +29,6 @@ pub use server::Server;
 pub use settings::{PeerFault, SyncPhase, SyncProgress, SyncSettings};
 pub use transfer_budget::TransferBudget;
 pub use transport::{Transport, fetch_block};
-pub use trusted_peers::{TrustedPeers, confirm_header, contains_header, has_former_keys, is_signed_by_current_keys};
+pub use trusted_peers::{
+    TrustedPeers, confirm_header, contains_header, has_former_keys, is_ancestor, is_signed_by_current_keys,
+};

@@ -13,6 +13,7 @@ use qledger_types::{
     CertifiedHeader, ChainTip, ChainVerifier, FinalizedBlock, Header, Height, Membership, PublicKey, TrustedHeader,
 };
 use tokio::sync::SetOnce;
+use tokio::time::Instant;
 
 use crate::Transport;
 use crate::history::{read_block_hash, read_epoch_hash, read_membership};
@@ -24,7 +25,8 @@ const QUERY_INTERVAL: Duration = Duration::from_millis(200);
 const QUERY_TIMEOUT_MS: u64 = 2000;
 const MAX_QUERIES: usize = 32;
 const MAX_BLOCK_REQUESTS: usize = 4;
-/// Bounds the time for which a slow peer keeps the others from supplying blocks.
+const MAX_HEADER_REQUESTS: usize = 8;
+/// Bounds the time for which a slow peer keeps the others from supplying blocks or headers.
 const MAX_PEER_DURATION: Duration = Duration::from_secs(5);
 
 fn has_stake_third(membership: &Membership, is_counted: impl Fn(&PublicKey) -> bool) -> bool {
@@ -58,6 +60,31 @@ pub async fn confirm_header(transport: &impl Transport, header: &Header, current
         holders.extend(answers.collect::<Vec<_>>().await.into_iter().flatten());
         tokio::time::sleep(QUERY_INTERVAL).await;
     }
+}
+
+/// Whether peers supply the hash chain from `tip` down to `header`. Gives up after `stall_timeout` without a link.
+pub async fn is_ancestor(transport: &impl Transport, header: &Header, tip: &ChainTip, stall_timeout: Duration) -> bool {
+    let (mut height, mut expected_hash, mut link_time) = (tip.height, tip.block_hash, Instant::now());
+    while height > header.height && link_time.elapsed() < stall_timeout {
+        for peer in transport.list_peers() {
+            let fetch_header = |height| async move {
+                let payload =
+                    request_payload(transport, peer, Request::Header { height }, QUERY_TIMEOUT_MS).await.ok()?;
+                Some(decode_payload::<CertifiedHeader>(&payload).ok()?.header)
+            };
+            let heights = stream::iter((header.height + 1..=height).rev());
+            let (mut headers, start_time) =
+                (heights.map(fetch_header).buffered(MAX_HEADER_REQUESTS).boxed(), Instant::now());
+            while start_time.elapsed() < MAX_PEER_DURATION
+                && let Some(child) =
+                    headers.next().await.flatten().filter(|child| child.compute_hash() == expected_hash)
+            {
+                (height, expected_hash, link_time) = (height - 1, child.parent_hash, Instant::now());
+            }
+        }
+        tokio::time::sleep(QUERY_INTERVAL).await;
+    }
+    expected_hash == header.compute_hash()
 }
 
 /// A [`Transport`] that lists only the peers that have supplied the trusted header. This keeps a second network from
@@ -153,7 +180,7 @@ impl<T: Transport> TrustedPeers<T> {
         let mut responses = heights.map(fetch_block).buffered(MAX_BLOCK_REQUESTS).boxed();
         let mut waited = Duration::ZERO;
         while waited < MAX_PEER_DURATION
-            && let (start_time, Some(response)) = (tokio::time::Instant::now(), responses.next().await)
+            && let (start_time, Some(response)) = (Instant::now(), responses.next().await)
         {
             waited += start_time.elapsed();
             let parent = Arc::clone(&tip);

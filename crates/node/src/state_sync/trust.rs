@@ -281,12 +281,23 @@ pub async fn confirm_stored_history(
     let membership = memberships[memberships.len() - 1];
     for header in local.into_iter().chain(archived).filter(is_ambiguous) {
         node.connect_validators(membership);
-        let confirmation = qledger_sync::confirm_header(&**node, &header, membership);
+        let deadline = tokio::time::Instant::now() + OLD_TIP_TIMEOUT;
+        let find_link = async {
+            let is_linked = qledger_sync::is_ancestor(&**node, &header, &snapshot.tip, OLD_TIP_TIMEOUT).await;
+            if !is_linked {
+                tokio::time::sleep_until(deadline).await;
+            }
+            is_linked
+        };
+        let is_confirmed = tokio::select! {
+            () = qledger_sync::confirm_header(&**node, &header, membership) => true,
+            is_linked = find_link => is_linked,
+        };
         ensure!(
-            tokio::time::timeout(OLD_TIP_TIMEOUT, confirmation).await.is_ok(),
+            is_confirmed,
             "stored block {} is of former validator keys or at most resolved_fork_height, and no third of the current \
-             stake confirms it, so the node cannot exclude that the history in {} conflicts with trusted_header or \
-             with its peers'; start with an empty data_dir",
+             stake confirms it and no peer links it to the synced state, so the node cannot exclude that the history \
+             in {} conflicts with trusted_header or with its peers'; start with an empty data_dir",
             header.height,
             node.config.data_dir.display()
         );

@@ -132,3 +132,18 @@ async fn test_bug_911_peer_that_relays_the_trusted_header_supplies_no_false_bloc
     peers.commit_blocks(peers.list_peers()[0], &ledger).await.unwrap();
     assert_eq!(ledger.get_height(), 0, "known issue 911");
 }
+
+#[tokio::test]
+async fn test_bug_935_only_a_hash_chain_links_a_header_to_a_tip() {
+    let (chain, fork) = (TestChain::new(8), TestChain::with_seed(8, STATIC_SEED));
+    let servers = [fork.open_server(8).await, chain.open_server(8).await];
+    // The peer count, the header's chain and height, and the result for the tip at height 7.
+    for (peer_count, source, height, expected) in
+        [(2, &chain, 2, true), (2, &chain, 7, true), (2, &chain, 8, false), (2, &fork, 2, false), (1, &chain, 2, false)]
+    {
+        let transport = MockTransport::new(servers[..peer_count].iter().map(build_honest_responder));
+        let (header, tip) = (&source.get_entry(height).finalized.block.header, &chain.get_entry(7).tip);
+        let stall_timeout = if expected { TEST_TIMEOUT } else { std::time::Duration::from_secs(1) };
+        assert_eq!(qledger_sync::is_ancestor(&*transport, header, tip, stall_timeout).await, expected, "{height}");
+    }
+}
