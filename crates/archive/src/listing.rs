@@ -16,6 +16,7 @@ use crate::format::{
     BLOCK_DIRECTORY, CHECKPOINT_DIRECTORY, CheckpointDescriptor, ObjectReference, build_checkpoint_part_name,
     build_pack_directory,
 };
+use crate::history::ArchivedHistory;
 use crate::store::{ArchiveError, ArchiveResult, Store, decode_object, wait_for_future};
 
 pub struct ArchiveListing {
@@ -41,6 +42,19 @@ impl Branch {
 }
 
 type BlockWithBatches = (FinalizedBlock, Vec<Arc<Batch>>);
+
+impl ArchivedHistory {
+    /// Whether any writer of the store has uploaded a block of `height` that satisfies `is_match`.
+    pub fn has_uploaded_block(
+        &self,
+        chain_id: Hash,
+        height: Height,
+        is_match: impl Fn(&FinalizedBlock) -> bool,
+    ) -> Result<bool> {
+        let mut listing = ArchiveListing::new(Arc::clone(&self.store), chain_id);
+        Ok(listing.find_copy(height, |block| Ok(is_match(&block.finalized)))?.is_some())
+    }
+}
 
 impl ArchiveListing {
     pub fn open(config: &ArchiveConfig, chain_id: Hash) -> Result<Self> {

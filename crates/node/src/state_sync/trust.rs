@@ -5,11 +5,12 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use qledger_quorum::verify_finality;
 use qledger_storage::{
     Archive, Ledger, RemoteHistory, SEGMENT_HEIGHTS, Snapshot, StorageError, read_stored_transitions,
 };
 use qledger_sync::{Conflict, ConflictKind, Server, Transport, TrustedPeers, has_former_keys};
-use qledger_types::{ChainVerifier, Header, Height, MembershipTransition, TrustedHeader};
+use qledger_types::{ChainVerifier, FinalizedBlock, Header, Height, Membership, MembershipTransition, TrustedHeader};
 
 use super::{
     FetchOutcome, fetch_first_snapshot, fetch_or_recover, fetch_snapshot, install_snapshot, open_ledger,
@@ -29,6 +30,7 @@ const JOIN_PERIOD_MS: u64 = 3_600_000;
 const FORK_DETECTION_DELAY: Duration = Duration::from_secs(3);
 /// Lets the node connect to the validators of a synced state.
 const OLD_TIP_TIMEOUT: Duration = Duration::from_secs(20);
+const STORE_SEARCH_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 const WARNING_INTERVAL: Duration = Duration::from_secs(5);
 const INSTRUCTION: &str =
@@ -259,9 +261,9 @@ pub async fn confirm_stored_history(
             || !qledger_sync::is_signed_by_current_keys(header, &memberships)
     };
     let local = read_newest_header(node)?.into_iter().chain(tip).max_by_key(|header| header.height);
-    if let Some(header) = local.as_ref().filter(|header| is_ambiguous(header))
-        && starting_point.is_some_and(|start| start.is_empty && header.time_ms < start.time_ms)
-    {
+    let is_prefetched =
+        |header: &Header| starting_point.is_some_and(|start| start.is_empty && header.time_ms < start.time_ms);
+    if let Some(header) = local.as_ref().filter(|header| is_ambiguous(header) && is_prefetched(header)) {
         tracing::info!(header.height, "deleting the unconfirmed blocks that peers supplied during the state sync");
         let node = Arc::clone(node);
         return tokio::task::spawn_blocking(move || {
@@ -269,6 +271,9 @@ pub async fn confirm_stored_history(
             Ok(node.directory.remove_history()?)
         })
         .await?;
+    }
+    if let Some(header) = local.as_ref().filter(|header| !is_ambiguous(header) && !is_prefetched(header)) {
+        check_archived_fork(node, header, &memberships).await?;
     }
     // No local block links a catalog that reaches above them.
     let archived_heights = node.archive.as_ref().map(|archive| archive.history.list_heights()).unwrap_or_default();
@@ -303,6 +308,38 @@ pub async fn confirm_stored_history(
         );
     }
     Ok(())
+}
+
+/// Fails if the store has another block at the height of `header` that current keys certified. Peers that have archived
+/// that height cannot show the fork (F1). An outage of the store must not prevent a state sync.
+async fn check_archived_fork(node: &Node, header: &Header, memberships: &[&Membership]) -> Result<()> {
+    let Some(archive) = &node.archive else { return Ok(()) };
+    let (history, chain_id, height, own_hash) =
+        (Arc::clone(&archive.history), node.chain_id, header.height, header.compute_hash());
+    let memberships: Vec<Membership> = memberships.iter().copied().cloned().collect();
+    let search = tokio::task::spawn_blocking(move || {
+        let memberships: Vec<_> = memberships.iter().collect();
+        history.has_uploaded_block(chain_id, height, |FinalizedBlock { block, certificate, .. }| {
+            let (other, verifier) = (&block.header, ChainVerifier(chain_id));
+            other.compute_hash() != own_hash
+                && qledger_sync::is_signed_by_current_keys(other, &memberships)
+                && verify_finality(memberships[other.membership_epoch as usize], &verifier, other, certificate).is_ok()
+        })
+    });
+    match tokio::time::timeout(STORE_SEARCH_TIMEOUT, search).await {
+        Ok(Ok(Ok(false))) => Ok(()),
+        Ok(Ok(Ok(true))) => {
+            write_marker(node, CONFLICT_FILE_NAME, &height)?;
+            bail!(
+                "the chain has forked: the archive store has another certified block at height {height}; follow \
+                 docs/halt-runbook.md, and set replica.resolved_fork_height"
+            )
+        }
+        _ => {
+            tracing::warn!(height, "cannot compare the newest stored block with the archive store");
+            Ok(())
+        }
+    }
 }
 
 async fn wait_for_trusted_header(peers: &TrustedPeers<Node>, trusted: TrustedHeader) -> &Header {
