@@ -183,6 +183,9 @@ Verdicts are from reading, unless a run is named. No test or defect patch was de
 - `test_bug_895_*` | the true validators prune block 1 in two cases, after those had failed with the other stop message | the same assertions, but narrower: block sync no longer races the state sync. The third case covers block sync alone
 - `test_bug_703_simultaneous_*`, `test_bug_858_signer_signs_*`, `test_bug_889_*after_its_restart` | lost their marks, with the same assertions. 703 gained a case with declarations, as an expected failure | stricter
 - replica fixtures, `message_encodings.rs`, simulator `adversary.rs` | follow the new field `is_clock_confirmed` | as strict
+- `test_bug_107_edit_of_both_accounts_*` | lost its mark; four cases, the balance, and a later valid run | stricter
+- `test_bug_111_earlier_release_*` | the same steps through `pay_rows`, and two more cases as expected failures | as strict
+- `test_bug_905_*` | under 20 short pages instead of 150. The mock stops shortening pages only after the limit is exceeded | stricter
 
 ### The tester's own change, which needs another reviewer
 - history checker | accepts a 503 `history_incomplete` for a JSON submission, which `docs/api.md` documents. It has the conditions of refusal 11: a unique body, a node that lost its disk,

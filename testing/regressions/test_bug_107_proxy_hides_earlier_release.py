@@ -9,9 +9,9 @@ from proxies import start_http_proxy
 from regression import check_regression, mark_known_bug
 
 
-@mark_known_bug(921)
+@mark_known_bug(107)
 @pytest.mark.extended("needs d329190 and 04284e4")
-def test_bug_921_earlier_release_behind_a_proxy_does_not_pay_the_edit_of_an_added_row():
+def test_bug_107_earlier_release_behind_a_proxy_does_not_pay_the_edit_of_an_added_row():
     program = get_earlier_program("QLEDGER_RELEASED_PROGRAM")
     with Cluster("--rule-version=1", program=get_earlier_program()) as cluster:
         cluster.start_network()
