@@ -14,6 +14,10 @@ a needed validator that alone holds a block would halt the chain. Neither was bu
 
 **Cost.** Two lookups in memory for each commit (not measured). An honest backup whose newest block is at most `resolved_fork_height` is refused if the validators have pruned that block.
 
-**Limits.** Such a node refuses reads while it is behind, but can answer from the abandoned branch while the kept one is still shorter than its backup. A gap that closes on an archived block is not compared with it, so that backfill never waits for the store.
+**A shorter kept branch.** With that fix, the restored node was not behind, and served an abandoned block to a read with `min_height` (reproduced on 1853e05).
+Up to `resolved_fork_height`, a node now answers only after a new block has extended its head (F5). So one that starts there during a halt refuses reads until finality resumes.
+Refusing at all those heights was rejected by argument: it would stop every client until the kept branch is as long as the abandoned one.
+
+**Limits.** A gap that closes on an archived block is not compared with it, so that backfill never waits for the store.
 
 **Tests.** `test_bug_894_*` in `crates/storage/tests/ledger/history.rs` and `testing/regressions`.

@@ -7,7 +7,6 @@ import pytest
 from cluster import Cluster
 from cluster_operations import build_fork
 from polling import poll_until, wait_for_value
-from regression import check_regression, mark_known_bug
 
 NODE = 3
 
@@ -41,7 +40,6 @@ def test_bug_894_only_a_backup_of_the_kept_chain_starts():
         assert "resolved_fork_height, and no third" in cluster.read_log(NODE)
 
 
-@mark_known_bug(894)
 def test_bug_894_backup_above_the_kept_chain_serves_no_abandoned_block():
     with Cluster(interval_ms=200) as cluster:
         build_fork(cluster, first_length=120, second_length=1)
@@ -50,5 +48,27 @@ def test_bug_894_backup_above_the_kept_chain_serves_no_abandoned_block():
         cluster.configure_nodes({"replica.resolved_fork_height": fork_height})
         cluster.start_nodes(*cluster.indexes)
         path = f"/v1/accounts/1?min_height={wait_for_value(cluster.get_height)}"
-        with check_regression():
-            assert not poll_until(lambda: cluster.get_json(NODE, path).get("height") == fork_height, 10)
+        assert not poll_until(lambda: cluster.get_json(NODE, path).get("height") == fork_height, 10)
+
+
+def test_bug_894_abandoned_branch_is_not_served_while_the_kept_one_is_shorter():
+    with Cluster(interval_ms=100) as cluster:
+        build_fork(cluster, first_length=200, second_length=10)
+        kept_height, fork_height = cluster.get_height(0), cluster.get_height(NODE)
+        cluster.stop_processes(*cluster.indexes)
+        # The margin covers blocks that validator 3 missed before it stopped.
+        cluster.configure_nodes({"replica.resolved_fork_height": fork_height + 3})
+        cluster.copy_data_directory(NODE, cluster.directory / "abandoned")
+        shutil.rmtree(cluster.get_data_directory(NODE))
+        shutil.copytree(cluster.directory / "abandoned", cluster.get_data_directory(NODE))
+        cluster.start_nodes(*cluster.indexes)
+        paths = [f"/v1/blocks/{kept_height}", f"/v1/blocks/{kept_height}?min_height=1"]
+
+        def has_kept_height(height):
+            for path in paths:
+                assert not cluster.get_json(NODE, path), f"{path} was answered from the abandoned branch"
+            return cluster.get_height(0) >= height
+
+        assert poll_until(lambda: has_kept_height(kept_height + 5) and cluster.get_json(0, paths[1]), 60)
+        assert cluster.get_height(0) < fork_height, "the kept branch must be served below resolved_fork_height"
+        assert poll_until(lambda: has_kept_height(fork_height + 10), 120)

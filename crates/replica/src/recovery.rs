@@ -52,6 +52,8 @@ pub(crate) struct Recovery {
     /// The finalized height at which an observer caught up with the validators that admit it.
     observer_height: Option<Height>,
     observer_wait_end_ms: Option<u64>,
+    /// The Unix time of the replica's first step.
+    start_unix_ms: Option<u64>,
     /// The position of the latest vote of the own key that was passed to the signer.
     observed_position: Option<(Height, Round, Phase)>,
     /// The statements signed for validators since `status` last changed, so that a repeated query costs no signature.
@@ -86,12 +88,21 @@ impl Recovery {
 
     /// The finalized height from which the node answers clients.
     pub fn get_serving_height(&self, context: &Context) -> Option<Height> {
+        let height = self.get_caught_up_height(context)?;
+        // F5: peers that are lower cannot contradict a backup of an abandoned branch, but they never extend it.
+        // The time excludes older blocks from a second restored node.
+        let (tip, fork_height) = (&context.tip, context.settings.resolved_fork_height);
+        let is_extended = tip.height > height && self.start_unix_ms.is_some_and(|start_ms| tip.time_ms >= start_ms);
+        (fork_height == 0 || tip.height > fork_height || is_extended).then_some(height)
+    }
+
+    fn get_caught_up_height(&self, context: &Context) -> Option<Height> {
         self.observer_height.filter(|_| context.validator.is_none()).or(self.caught_up_height)
     }
 
     /// C18: an observer signs nothing, and only the validators that list it answer it.
     fn update_observer(&mut self, context: &Context, outbox: &mut Outbox) {
-        if context.validator.is_some() || self.get_serving_height(context).is_some() {
+        if context.validator.is_some() || self.get_caught_up_height(context).is_some() {
             return;
         }
         let is_reached = |peer: &PublicKey| {
@@ -265,6 +276,7 @@ impl Recovery {
 
     /// Reports the end of the first recovery. The signer's height may be ahead of the block log after a loss of blocks.
     pub fn update_caught_up(&mut self, context: &Context, outbox: &mut Outbox) {
+        self.start_unix_ms.get_or_insert(context.now.unix_ms);
         self.update_observer(context, outbox);
         if let Some(status) = self.status.filter(|_| !self.is_caught_up())
             && status.state != State::Recovering
