@@ -23,6 +23,13 @@ It is part of `Progress`, which clients and executors do not read, and starts no
 **Open.** The last option's case: a validator that must propose can sign a second proposal. Consensus version 2 and rule version 2 are released, so their blocks can still record the votes.
 `test_bug_416_no_validator_is_convicted_if_a_whole_quorum_rejoins` shows the second proposal on real nodes (6 of 6 runs), as an expected failure.
 
+**Why no rule closes it** (an argument, not model-checked). Take two runs in which every connected validator has lost its record and one validator is absent.
+In the first, no round of this height was signed before. In the second, every validator proposed in its turns up to some round, and only the absent one holds those proposals.
+The connected validators receive the same messages in both. The first run needs a proposal, or `node rejoin` would never end a halt, so let one be signed in round `r`.
+The second run can have passed `r`, and then has two proposals for that slot. They differ, because the first has a time and batches that nobody connected knows.
+P5 requires that pair to be recorded. An exception for a permit, or for a mark in the second proposal, is open to every Byzantine operator, because a lost disk cannot be proved.
+So P5, liveness after a rejoin, and no conviction of an honest validator cannot all hold. A delay only makes the second run less likely.
+
 **Test.** `test_bug_416_*` in `crates/registry/tests/rules.rs`, `crates/replica/tests/protocol/operator_commands.rs` and `testing/regressions`. The original case failed again with the programs of 04284e4.
 
 **Cost.** If all validators rejoin with a permit, the first block takes one more round per validator. A double voter is jailed 64 blocks later.

@@ -18,6 +18,15 @@ The Byzantine proposer obtains those once per rotation.
 **Open.** The halt remains if every correct validator did need a permit. Those count toward the Byzantine third at the height of their rejoin (C20).
 A validator sees the same messages as in a real dispute with a slow voter, in which `test_bug_416_rejoined_validator_proposes_only_if_no_other_does` forbids a proposal.
 
+**Why no rule closes it** (an argument, not model-checked). Only a correct proposer ends this halt, and each has lost its record, so its proposal can be its second (bug 416).
+A fix must therefore propose in rounds that a real dispute produces too. It would replace a halt that needs a Byzantine validator and the loss of every correct record with a conviction that needs no Byzantine validator.
+
+| Further option, by argument | Why it fails |
+|---|---|
+| Relay the block to the validators that the proposer omitted | The proposer sends it so late that the needed voter is still executing at the deadline |
+| Propose if a needed voter prevoted `nil` without knowing the proposal | The same. That voter then knows it, and looks slow |
+| Propose after `k` rotations of disputes | A real dispute outlasts any `k`, and its rounds are replayed after the rejoin |
+
 **Test.** `test_bug_919_*` in `crates/replica/tests/protocol/operator_commands.rs`: one was seen to fail without the fix, and one is the expected failure.
 
 **Cost.** At most 9 bytes in the signing record (counted).

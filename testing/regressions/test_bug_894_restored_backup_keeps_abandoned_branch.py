@@ -51,7 +51,8 @@ def test_bug_894_backup_above_the_kept_chain_serves_no_abandoned_block():
         assert not poll_until(lambda: cluster.get_json(NODE, path).get("height") == fork_height, 10)
 
 
-def test_bug_894_abandoned_branch_is_not_served_while_the_kept_one_is_shorter():
+@pytest.mark.extended("takes a minute")
+def test_bug_894_and_943_longer_abandoned_branch_is_not_served_and_does_not_halt_the_kept_one():
     with Cluster(interval_ms=100) as cluster:
         build_fork(cluster, first_length=200, second_length=10)
         kept_height, fork_height = cluster.get_height(0), cluster.get_height(NODE)
@@ -60,8 +61,13 @@ def test_bug_894_abandoned_branch_is_not_served_while_the_kept_one_is_shorter():
         cluster.configure_nodes({"replica.resolved_fork_height": fork_height + 3})
         cluster.copy_data_directory(NODE, cluster.directory / "abandoned")
         shutil.rmtree(cluster.get_data_directory(NODE))
+        cluster.start_network()
+        cluster.wait_for_blocks(0, 3)
+        cluster.stop_processes(NODE)
+        shutil.rmtree(cluster.get_data_directory(NODE))
         shutil.copytree(cluster.directory / "abandoned", cluster.get_data_directory(NODE))
-        cluster.start_nodes(*cluster.indexes)
+        cluster.start_nodes(NODE)
+        restore_height = cluster.get_height(0)
         paths = [f"/v1/blocks/{kept_height}", f"/v1/blocks/{kept_height}?min_height=1"]
 
         def has_kept_height(height):
@@ -69,6 +75,9 @@ def test_bug_894_abandoned_branch_is_not_served_while_the_kept_one_is_shorter():
                 assert not cluster.get_json(NODE, path), f"{path} was answered from the abandoned branch"
             return cluster.get_height(0) >= height
 
-        assert poll_until(lambda: has_kept_height(kept_height + 5) and cluster.get_json(0, paths[1]), 60)
+        assert poll_until(lambda: has_kept_height(restore_height + 30) and cluster.get_json(0, paths[1]), 60)
         assert cluster.get_height(0) < fork_height, "the kept branch must be served below resolved_fork_height"
         assert poll_until(lambda: has_kept_height(fork_height + 10), 120)
+        # The slots that both branches signed before the procedure can be evidence.
+        for entry in cluster.wait_for_json(0, "/v1/evidence?min_height=0")["evidence"]:
+            assert all(pair["first"]["content"]["height"] <= kept_height + 2 for pair in entry["evidence"].values())

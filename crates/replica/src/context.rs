@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use qledger_types::{ChainTip, Hash, Height, Membership, PublicKey, SignatureVerifier, ValidatorId};
+use qledger_types::{Certificate, ChainTip, Hash, Height, Membership, PublicKey, SignatureVerifier, ValidatorId};
 
 use crate::peers::Peers;
 use crate::{Now, Settings};
@@ -39,6 +39,14 @@ impl Context {
     /// The height being decided.
     pub fn get_height(&self) -> Height {
         self.tip.height.saturating_add(1)
+    }
+
+    /// F6: a stored certificate may be of an abandoned branch, whose votes would make their signers abstain (C19).
+    pub fn record_stored_votes(&mut self, certificate: &Certificate) {
+        let fork_height = self.settings.resolved_fork_height;
+        if fork_height == 0 || certificate.height > fork_height.saturating_add(1) {
+            certificate.list_votes().for_each(|vote| self.peers.record_vote(&vote));
+        }
     }
 
     /// Whether this node sends its votes to collectors (`spec/collectors.md`).

@@ -88,12 +88,16 @@ impl Recovery {
 
     /// The finalized height from which the node answers clients.
     pub fn get_serving_height(&self, context: &Context) -> Option<Height> {
-        let height = self.get_caught_up_height(context)?;
-        // F5: peers that are lower cannot contradict a backup of an abandoned branch, but they never extend it.
-        // The time excludes older blocks from a second restored node.
+        self.get_caught_up_height(context).filter(|_| !self.may_have_abandoned_tip(context))
+    }
+
+    /// F5: peers that are lower cannot contradict a backup of an abandoned branch, but they never extend it.
+    pub fn may_have_abandoned_tip(&self, context: &Context) -> bool {
         let (tip, fork_height) = (&context.tip, context.settings.resolved_fork_height);
-        let is_extended = tip.height > height && self.start_unix_ms.is_some_and(|start_ms| tip.time_ms >= start_ms);
-        (fork_height == 0 || tip.height > fork_height || is_extended).then_some(height)
+        // The time excludes older blocks from a second restored node.
+        let is_extended = self.get_caught_up_height(context).is_some_and(|height| tip.height > height)
+            && self.start_unix_ms.is_some_and(|start_ms| tip.time_ms >= start_ms);
+        fork_height > 0 && tip.height <= fork_height && !is_extended
     }
 
     fn get_caught_up_height(&self, context: &Context) -> Option<Height> {

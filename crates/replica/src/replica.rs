@@ -67,10 +67,8 @@ pub struct Replica {
 
 impl Replica {
     pub fn new(boot: Boot, now: Now) -> (Self, Vec<Effect>) {
-        let mut peers = Peers::default();
-        boot.tip_header.iter().flat_map(|tip| tip.certificate.list_votes()).for_each(|vote| peers.record_vote(&vote));
         let (budgets, verifier) = Budgets::new(boot.verifier);
-        let context = Context {
+        let mut context = Context {
             chain_id: boot.chain_id,
             public_key: boot.key.get_public_key(),
             validator: None,
@@ -80,8 +78,9 @@ impl Replica {
             durable_height: boot.tip.height,
             tip: Arc::new(boot.tip),
             finalized_at_ms: now.monotonic_ms,
-            peers,
+            peers: Peers::default(),
         };
+        boot.tip_header.iter().for_each(|tip| context.record_stored_votes(&tip.certificate));
         let mut outbox = Outbox::new(now.monotonic_ms, boot.nonce);
         let mut execution = Execution::default();
         for operation in &boot.operations {
@@ -225,6 +224,8 @@ impl Replica {
                 self.block_sync.receive_fetched_block(context, peer, height, finalized);
             }
             Event::ProposalLoaded { stored, received } => {
+                // F6: the kept branch reuses the slots of an abandoned one.
+                let stored = stored.filter(|_| !self.recovery.may_have_abandoned_tip(context));
                 self.evidence.compare_stored_proposal(context, outbox, stored, received);
             }
             Event::CertificateLoaded { search, stored } => self.continue_fork_search(search, stored),

@@ -69,11 +69,7 @@ impl Replica {
             }
             _ => {}
         }
-        record
-            .lock
-            .iter()
-            .flat_map(|lock| lock.certificate.list_votes())
-            .for_each(|vote| self.context.peers.record_vote(&vote));
+        record.lock.iter().for_each(|lock| self.context.record_stored_votes(&lock.certificate));
         self.consensus.restore_record(&self.context, record);
     }
 

@@ -213,6 +213,19 @@ fn test_bug_415_proposal_of_a_future_height_outlives_its_connection_a_flood_and_
 }
 
 #[test]
+fn test_bug_943_proposal_beside_an_abandoned_block_is_no_evidence() {
+    let mut peer = boot_validator(0);
+    peer.fetch_block(build_empty_block(&peer.tip, 0, 1));
+    for (resolved_fork_height, expected_count) in [(0, 1), (1, 0)] {
+        let settings = qledger_replica::Settings { resolved_fork_height, ..Default::default() };
+        let mut witness = Fixture::boot_validator(2, Options { tip: peer.tip.clone(), settings, ..Options::default() });
+        let [stored, received] = [1, 2].map(|block_byte| sign_proposal(1, 0, 1, block_byte));
+        witness.deliver_event(Event::ProposalLoaded { stored: Some(stored), received });
+        assert_eq!(witness.get_status().pending_operations.len(), expected_count);
+    }
+}
+
+#[test]
 fn test_bug_878_proposal_of_an_abandoned_branch_is_no_evidence() {
     for (height, resolved_fork_height, expected_count) in [(1, 0, 1), (1, 1, 0), (4, 1, 1), (4, 2, 0), (4, 9, 0)] {
         let mut peer = boot_validator(0);

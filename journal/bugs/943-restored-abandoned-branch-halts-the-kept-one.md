@@ -1,0 +1,17 @@
+# Bug 943: a restored backup of a longer abandoned branch halts the kept chain
+
+The model-written test of bug 894 showed it. After the fork procedure, one validator was restored from a backup above the kept branch's height, and no block followed.
+
+**Causes.**
+
+1. The node returned the votes in its last certificate to their signers (C19). All three took them for another process's, and stopped voting.
+2. With that fixed, it compared the kept branch's proposals with those beside its own blocks. The three other validators were jailed within ten blocks, and it was the only proposer left.
+
+**Fix.** A start ignores the votes of stored certificates that may be abandoned, and a node compares no proposal beside a block until a new block has extended its head (F6).
+Ignoring such votes and evidence at their receivers was rejected by argument: it would disable C19 and P5 until the kept branch reaches `resolved_fork_height`.
+
+**Test.** `test_bug_894_and_943_*` in `testing/regressions`, seen to fail for each cause, and `test_bug_943_*` in `crates/replica/tests/protocol/double_proposals.rs`.
+
+**Cost** (not measured). Below `resolved_fork_height`, a restarted node finds no double proposal in its stored blocks until its first new block.
+
+**Limits.** A Byzantine validator that kept the abandoned branch can still send both. The signatures are genuine.
