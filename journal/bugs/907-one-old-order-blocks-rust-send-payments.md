@@ -1,6 +1,6 @@
 # Bug 907: in the Rust library, one order from before the retention makes the others unknown
 
-A model tester found it. `send_payments` of three orders returned `Unknown` for all, in every retry, because the nodes had pruned the bound of one. The SDK decided the other two.
+A model tester found it. `send_payments` of three orders returned `Unknown` for all, in every retry, because the nodes had pruned the bound of one. The SDK decided the other two, but see [bug 947](947-one-old-order-blocks-sdk-send-payments.md).
 
 **Cause.** A node's whole answer was discarded if it lacked the history of any payment.
 

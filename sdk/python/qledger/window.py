@@ -3,7 +3,7 @@
 import time
 from bisect import bisect_right, insort
 from collections.abc import Iterable
-from contextlib import suppress
+from dataclasses import dataclass
 from functools import partial
 
 from .chain import VerifiedHeader
@@ -21,6 +21,16 @@ MAX_HEADER_AGE_FRACTION = 1 / 16
 HEAD_READ_INTERVAL_S = 0.01
 SAMPLE_INTERVAL_MS = 1000
 MAX_SAMPLES = 4096
+
+
+@dataclass(slots=True)
+class SampleRead:
+    """Asks for the last header at `time_ms`, unless a known one is at most `max_age_ms` older."""
+
+    time_ms: int
+    max_age_ms: float
+    creation_times_ms: list[int]
+    has_failed: bool = False
 
 
 class PaymentWindow:
@@ -65,16 +75,25 @@ class PaymentWindow:
         heights: dict[int, int] = {}
         head, window_ms = self._chain.head, self._chain.get_max_lifetime_ms()
         max_age_ms = min(CLOCK_MARGIN_MS, window_ms * MAX_HEADER_AGE_FRACTION)
-        next_fetch_ms = float(self._chain.genesis_header.time_ms)
+        # Orders within `max_age_ms` share one read. An older height would need history that a node may have pruned.
+        reads: list[SampleRead] = []
         for created_at_ms in sorted(creation_times_ms):
             if head.time_ms <= (time_ms := created_at_ms - CLOCK_MARGIN_MS):
                 heights[created_at_ms] = head.height
-                continue
-            if time_ms >= next_fetch_ms and time_ms - self._find_sample(time_ms)[0] > max_age_ms:
-                yield self._sample_reads, (time_ms, max_age_ms), 1
-                # Before the window a height only shortens a lookup, so the oldest order's suffices for all.
-                next_fetch_ms = max(time_ms + max_age_ms, head.time_ms - window_ms)
-            heights[created_at_ms] = self._find_sample(time_ms)[1]
+            elif reads and time_ms - reads[-1].time_ms < max_age_ms:
+                reads[-1].creation_times_ms.append(created_at_ms)
+                reads[-1].max_age_ms = max_age_ms - (time_ms - reads[-1].time_ms)
+            else:
+                reads.append(SampleRead(time_ms, max_age_ms, [created_at_ms]))
+        has_history = True
+        for read in reversed(reads):
+            times_ms = (created_at_ms - CLOCK_MARGIN_MS for created_at_ms in read.creation_times_ms)
+            if has_history and any(time_ms - self._find_sample(time_ms)[0] > max_age_ms for time_ms in times_ms):
+                yield self._sample_reads, read, 1
+                # Each earlier time would fail too, and wait for a node that is down.
+                has_history = not read.has_failed or read.time_ms > head.time_ms - window_ms
+            for created_at_ms in read.creation_times_ms:
+                heights[created_at_ms] = self._find_sample(created_at_ms - CLOCK_MARGIN_MS)[1]
         return heights
 
     def _find_sample(self, time_ms: int) -> tuple[int, int]:
@@ -87,17 +106,19 @@ class PaymentWindow:
         insort(samples, (header.time_ms, header.height))
         self._samples = samples
 
-    def _fetch_samples(self, batch: list[Waiter[tuple[int, float]]]) -> None:
+    def _fetch_samples(self, batch: list[Waiter[SampleRead]]) -> None:
         """A failure leaves an earlier sample in use, which is safe."""
         # A header of retired keys may need a long hash chain.
         has_retired_keys, next_fetch_ms = self._chain.get_first_trusted_height() > 1, 0.0
         timeout_s = max(DOWNLOAD.hedge_delay_s, self._session.timeout_s if has_retired_keys else 0)
-        for waiter in sorted(batch, key=lambda waiter: waiter.item):
-            time_ms, max_age_ms = waiter.item
+        for waiter in sorted(batch, key=lambda waiter: waiter.item.time_ms):
+            time_ms, max_age_ms = waiter.item.time_ms, waiter.item.max_age_ms
             if time_ms >= next_fetch_ms and time_ms - self._find_sample(time_ms)[0] > max_age_ms:
                 next_fetch_ms, attempt = time_ms + max_age_ms, partial(self._fetch_header, time_ms)
-                with suppress(ApiError, UnavailableError):
+                try:
                     self._insert_sample(self._session.run_call(READ, attempt, max_timeout_s=timeout_s))
+                except (ApiError, UnavailableError):
+                    waiter.item.has_failed = True
             waiter.resume_call()
 
     def _fetch_header(self, time_ms: int, node: Node) -> VerifiedHeader:
