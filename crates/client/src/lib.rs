@@ -50,7 +50,7 @@ pub use failover::{MAX_RETRY_DELAY, NodeHealth, NodeSet, RETRY_DELAY, RequestKin
 pub use group::*;
 pub use options::*;
 pub use outcome::{OrderEvidence, TransactionOutcome, decide_group, decide_outcome};
-pub use payment::{KeySource, MARKER_FLAG, Payment};
+pub use payment::{BULK_SIZE, KeySource, MARKER_FLAG, Payment};
 pub use payment_proof::{PAYMENT_PROOF_VERSION, PaymentProof};
 pub use proof::*;
 pub use raw::*;

@@ -16,7 +16,8 @@ use crate::{CheckOptions, Client, ClientError, TransactionOutcome};
 /// A cancel with this bit in its `deadline_ms` is a marker, which records the other 63 bits on the ledger (K23).
 pub const MARKER_FLAG: u64 = 1 << 63;
 /// A node refuses a bulk whole, so it must fit an account's budget for rejections.
-const BULK_SIZE: usize = 512;
+/// The payments of one call that have one key share a bulk up to this count, so a block executes them together.
+pub const BULK_SIZE: usize = 512;
 
 /// Returns the key of a sender.
 pub type KeySource<'a> = &'a (dyn Fn(AccountId) -> Arc<dyn SigningKey> + Sync);

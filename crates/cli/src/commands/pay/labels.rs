@@ -1,9 +1,10 @@
 //! Records the label of each occurrence: in the journal, and on the ledger if equal rows differ in it (K22).
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 
 use anyhow::{Result, ensure};
-use qledger_client::{MARKER_FLAG, Payment, TransactionOutcome};
+use futures_util::{StreamExt, stream};
+use qledger_client::{BULK_SIZE, MARKER_FLAG, Payment, TransactionOutcome};
 use qledger_types::{Action, Hash, HashTag, Height};
 
 use super::attempt::Attempt;
@@ -12,7 +13,7 @@ use super::journal::Entry;
 use super::matching::map_current_attempts;
 use super::numbering::Uncertainty;
 use super::other_versions::RENUMBERED_MESSAGE;
-use super::sender::Sender;
+use super::sender::{MAX_CONCURRENT_CHUNKS, Sender};
 use crate::sending::SenderKeys;
 
 pub type LabelDigest = u64;
@@ -37,6 +38,19 @@ fn compute_digest(value: &impl borsh::BorshSerialize) -> u64 {
 pub fn build_label_marker(batch_id: &str, row: RowId, unused_through: Option<Height>) -> Payment {
     let reference = Hash::from_value(HashTag::BatchReference, &(batch_id, 3u8, row)).into();
     Payment { deadline_ms: MARKER_FLAG, unused_through, ..Payment::new(row.from, reference, Action::Cancel) }
+}
+
+/// Keeps the markers of each group in one bulk, so that of two copies with other row orders one takes them all. A larger
+/// group stays alone, and its numbers do not depend on the row order.
+fn pack_groups(groups: impl Iterator<Item = Vec<Payment>>) -> Vec<Vec<Payment>> {
+    let mut bulks = Vec::<Vec<_>>::new();
+    for markers in groups {
+        match bulks.last_mut() {
+            Some(bulk) if bulk.len() + markers.len() <= BULK_SIZE => bulk.extend(markers),
+            _ => bulks.push(markers),
+        }
+    }
+    bulks
 }
 
 impl Sender {
@@ -72,13 +86,19 @@ impl Sender {
             let (row, label) = (pairing.rows[index], compute_label_digest(&self.payment_rows[index].payment.reference));
             let deadline_ms = compute_label_deadline(&self.batch_id, label);
             let marker = Payment { deadline_ms, ..build_label_marker(&self.batch_id, row, unused_through) };
-            group_ids.contains(&row.get_group_id()).then_some(marker)
+            group_ids.contains(&row.get_group_id()).then_some((row.get_group_id(), marker))
         };
-        let markers = Vec::from_iter(pairing.unmarked_indexes.iter().filter_map(build_marker));
-        if markers.is_empty() || self.stop_reason.get().is_some() {
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        for (group_id, marker) in pairing.unmarked_indexes.iter().filter_map(build_marker) {
+            groups.entry(group_id).or_default().push(marker);
+        }
+        if groups.is_empty() || self.stop_reason.get().is_some() {
             return Ok(());
         }
-        for outcome in self.client.send_payments(&markers, &|from| keys.get_key(from)).await {
+        let (bulks, get_key) = (pack_groups(groups.into_values()), |from| keys.get_key(from));
+        let calls = Vec::from_iter(bulks.iter().map(|markers| self.client.send_payments(markers, &get_key)));
+        let mut outcomes = stream::iter(calls).buffer_unordered(MAX_CONCURRENT_CHUNKS).flat_map(stream::iter);
+        while let Some(outcome) = outcomes.next().await {
             if let TransactionOutcome::Unknown { reason } = outcome {
                 drop(self.stop_reason.set(reason));
                 return Ok(());

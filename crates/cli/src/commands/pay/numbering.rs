@@ -5,6 +5,8 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
+use qledger_client::BULK_SIZE;
+
 use super::attempt::{Attempt, REPLACED_REASON};
 use super::batch::RowId;
 use super::input::PaymentRow;
@@ -182,16 +184,24 @@ impl Group<'_> {
         }
         let take_number =
             |label: &&str| numbers_by_label.get_mut(&Some(compute_key(compute_label_digest(label))))?.pop();
-        let numbers = Vec::from_iter(self.labels.iter().map(take_number));
+        let mut numbers = Vec::from_iter(self.labels.iter().map(take_number));
         let remaining = BTreeSet::from_iter(numbers_by_label.into_values().flatten());
         let is_paired = remaining.is_empty() || !numbers.contains(&None);
         if !is_paired && (!has_markers || numbers.iter().all(Option::is_none)) {
             return ((0..).take(numbers.len()).collect(), Numbering::ByLine);
         }
         let numbering = if is_paired { Numbering::ByLabel } else { Numbering::Partial };
-        let mut free_numbers =
-            remaining.into_iter().chain((0..).filter(|number| !self.occurrences.contains_key(number)));
-        (numbers.into_iter().filter_map(|number| number.or_else(|| free_numbers.next())).collect(), numbering)
+        let mut new_indexes = Vec::from_iter((0..numbers.len()).filter(|index| numbers[*index].is_none()));
+        // Concurrent copies can split markers that need several bulks, so they must propose the same ones. A smaller group
+        // keeps the order of its lines, which earlier releases assume.
+        if numbers.len() > BULK_SIZE {
+            new_indexes.sort_by_key(|index| self.labels[*index]);
+        }
+        let free_numbers = remaining.into_iter().chain((0..).filter(|number| !self.occurrences.contains_key(number)));
+        for (index, number) in new_indexes.into_iter().zip(free_numbers) {
+            numbers[index] = Some(number);
+        }
+        (numbers.into_iter().flatten().collect(), numbering)
     }
 
     /// Whether the batch has a payment that may belong to one of the rows, or to a label that the file lacks.
