@@ -37,8 +37,11 @@ fn the_scrub_lists_damaged_blocks_and_batches_as_missing() {
     damage_pattern(&node.build_path("blocks/000000000001.log"), chain.get_receipts(7)[0].id.get_hash());
     let open_path = node.build_path("blocks/000000000001.open");
     wait_until("the block is missing", || ledger.list_history_gaps() == [7..=7] && open_path.exists());
-    fs::remove_file(open_path).unwrap();
-    wait_until("the segment is missing", || ledger.list_history_gaps() == [1..=64]);
+    wait_until("the segment is missing", || {
+        // A scan that has opened the file restores it from its descriptor.
+        _ = fs::remove_file(&open_path);
+        ledger.list_history_gaps() == [1..=64]
+    });
 }
 
 #[test]
