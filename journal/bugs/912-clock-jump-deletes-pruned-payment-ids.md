@@ -19,6 +19,8 @@ during such a jump, a day's worth of heights is less than a day.
 
 **Open.** The first limit is a second payment. A model tester replaced a node's disk during the jump, after all nodes had pruned the order's block. The node admitted the order
 with a later `unused_through`, and it settled again. Without the jump it did not. That case is an expected failure.
+That node has the same clock, disk and answers from its peers as after a real halt of two days, so it must treat both alike. Counting only heights would refuse every payment for a day after each such halt or on a chain with slow blocks,
+and would fetch more than the last day (bugs 321 and 839). Only peers that ran through the jump can tell the cases apart, by their monotonic clocks. Asking them needs a new request and a rule for restarted and faulty peers, which was not attempted.
 
 **Test.** `testing/regressions/test_bug_912_*.py`, and `test_bug_912_*` in `crates/storage/tests/ledger/pruned_payments.rs`.
 
