@@ -220,6 +220,13 @@ impl Index {
         self.combined_filters.remove_filters(|filter| filter.heights.end <= first_kept_height)
     }
 
+    /// Durably deletes the runs and filters with a height above `last_height`. No search may be running.
+    pub fn remove_runs_above(&self, last_height: Height) -> Result<()> {
+        self.remove_runs(|run| run.heights.end > last_height + 1);
+        self.combined_filters.remove_filters(|filter| filter.heights.end > last_height + 1)?;
+        qledger_files::sync_path(&self.directory).map_write_error(&self.directory)
+    }
+
     /// Visits the postings within `heights` that match `queries`, which are sorted and disjoint. For each query,
     /// earlier runs come first. Returns `None` if damage or pruning interrupted the search, which the caller repeats.
     pub fn visit_postings(

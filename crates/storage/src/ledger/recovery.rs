@@ -117,6 +117,16 @@ impl Stores {
         Ok(recovered.filter(|recovered| recovered.head.tip.height >= newest_height))
     }
 
+    /// Deletes the index runs above both the head and the newest intact block. No header shows which history they are of.
+    fn remove_unlinked_runs(&self, head_height: Height) -> Result<()> {
+        let mut above_head = self.blocks.get_coverage().stored;
+        above_head.remove(0..head_height + 1);
+        let mut heights = above_head.into_iter().flatten().rev();
+        let newest = heights.find_map(|height| self.blocks.read_block(height).transpose()).transpose()?;
+        let last_height = newest.map_or(head_height, |finalized| finalized.block.header.height);
+        [&self.index, &self.pruned_payments].into_iter().try_for_each(|index| index.remove_runs_above(last_height))
+    }
+
     fn import_genesis(&self, path: &Path) -> Result<()> {
         self.checkpoints.import_copy(path, &Head { tip: Arc::new(self.options.genesis.build_tip()), certified: None })
     }
@@ -307,6 +317,7 @@ impl Ledger {
             stores.checkpoints = CheckpointStore::open(directory, Arc::clone(&stores.monitor))?;
             recovered = stores.recover_state(max_replayed_periods)?;
         }
+        stores.remove_unlinked_runs(recovered.as_ref().map_or(0, |recovered| recovered.head.tip.height))?;
         recovered.map(|recovered| Self::start_threads(stores, recovered)).transpose()
     }
 
