@@ -154,7 +154,7 @@ impl Context {
     pub async fn require_version_1_results(&self, ledger: &Ledger, has_reference: bool) -> ApiResult<()> {
         let needs_barrier = match ledger.get_head().tip.registry.membership.get_rule_version() {
             1 => has_reference,
-            2 => !self.has_passed_barrier.load(Ordering::Relaxed),
+            2 => !self.has_passed_barrier.load(Ordering::Relaxed) && !self.has_start_height(ledger),
             _ => false,
         };
         if needs_barrier {
@@ -162,6 +162,12 @@ impl Context {
             self.has_passed_barrier.store(true, Ordering::Relaxed);
         }
         Ok(())
+    }
+
+    /// An observer that no supermajority lists can pass no barrier, but one validator relays its recovery.
+    fn has_start_height(&self, ledger: &Ledger) -> bool {
+        let bound = self.node.get_replica_status().and_then(|status| status.start_height_bound);
+        bound.is_some_and(|height| ledger.get_height() >= height)
     }
 
     async fn confirm_read_height(&self) -> ApiResult<Height> {

@@ -100,6 +100,11 @@ impl Recovery {
         fork_height > 0 && tip.height <= fork_height && !is_extended
     }
 
+    /// The responders were deciding at most the height above `caught_up_height`, so no later one was final.
+    pub fn get_start_height_bound(&self, context: &Context) -> Option<Height> {
+        self.caught_up_height.filter(|_| context.validator.is_none()).map(|height| height.saturating_add(1))
+    }
+
     fn get_caught_up_height(&self, context: &Context) -> Option<Height> {
         self.observer_height.filter(|_| context.validator.is_none()).or(self.caught_up_height)
     }

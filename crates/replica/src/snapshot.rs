@@ -47,6 +47,7 @@ pub(crate) fn build_status(replica: &Replica, now: Now) -> ReplicaStatus {
     ReplicaStatus {
         state,
         is_caught_up,
+        start_height_bound: recovery.get_start_height_bound(context),
         finalized_height: context.tip.height,
         network_height,
         fork_height: fork_detector.get_fork_height(),

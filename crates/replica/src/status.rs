@@ -46,6 +46,8 @@ pub struct ReplicaStatus {
     pub state: NodeState,
     /// Clients must get no answer about the ledger while this is false. It resets only if an observer is registered.
     pub is_caught_up: bool,
+    /// On an observer, a height that no block exceeded at its start, by the statements of a supermajority (C18).
+    pub start_height_bound: Option<Height>,
     /// The last finalized height, which may not be durable yet.
     pub finalized_height: Height,
     /// The highest finalized height that a third of the stake claims.

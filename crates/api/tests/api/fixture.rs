@@ -180,6 +180,7 @@ impl TestNode {
             violation: None,
             state: NodeState::Live,
             is_caught_up: true,
+            start_height_bound: None,
             finalized_height: 0,
             network_height: 0,
             fork_height: None,
