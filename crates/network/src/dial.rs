@@ -134,14 +134,14 @@ async fn maintain_session(context: &Context, target: &Target) {
     }
 }
 
-/// N18: a node that reaches no validator may have missed every rotation, so it dials the `key` that answered at a
-/// validator's `address`. That key stays unknown, and is not served.
+/// N18: the node may have missed a rotation, and so may the validators that it reaches, so it dials the `key` that
+/// answered at a validator's `address`. That key stays unknown, and is not served.
 async fn dial_successor(context: &Context, address: &str, key: PublicKey) -> Result<(), ConnectionError> {
     let is_needed = {
         let peers = context.shared.peers.read();
-        !peers
-            .iterate_open_sessions()
-            .any(|session| session.peer == key || peers.validators.contains_key(&session.peer))
+        peers.get_open_session(&key).is_none()
+            && !peers.validators.contains_key(&key)
+            && peers.former_keys.get(address) != Some(&key)
     };
     if is_needed { dial_control(context, address, Some(key), &mut None).await } else { Ok(()) }
 }

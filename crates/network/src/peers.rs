@@ -26,6 +26,8 @@ pub(crate) struct PeerTable {
     pub seed_keys: BTreeMap<String, PublicKey>,
     /// The key last seen at each validator address where it was not the registered one, as after a rotation.
     unexpected_keys: BTreeMap<String, PublicKey>,
+    /// The key that was registered at each validator address before the current one.
+    pub former_keys: BTreeMap<String, PublicKey>,
     /// The wire version of each validator or seed address whose latest dial failed on it.
     pub incompatible_versions: BTreeMap<String, u16>,
     /// A closed session stays here until its last event is delivered, so that its successor can wait for it.
@@ -44,6 +46,7 @@ impl PeerTable {
             observers: HashSet::new(),
             seed_keys: BTreeMap::new(),
             unexpected_keys: BTreeMap::new(),
+            former_keys: BTreeMap::new(),
             incompatible_versions: BTreeMap::new(),
             sessions: HashMap::new(),
             last_session_number: 0,
@@ -117,7 +120,11 @@ impl PeerTable {
 
     pub(crate) fn set_validators(&mut self, mut validators: HashMap<PublicKey, String>) {
         self.is_validator = validators.remove(&self.own_key).is_some();
-        self.unexpected_keys.retain(|address, _| validators.values().any(|other| other == address));
+        let former = self.validators.drain().filter(|(key, _)| !validators.contains_key(key));
+        self.former_keys.extend(former.map(|(key, address)| (address, key)));
+        for keys in [&mut self.unexpected_keys, &mut self.former_keys] {
+            keys.retain(|address, _| validators.values().any(|other| other == address));
+        }
         self.validators = validators;
         self.update_sessions();
     }

@@ -51,6 +51,12 @@ pub(crate) fn compute_supermajority_margin(live_stake: u64, total_stake: u64) ->
     live_stake.saturating_add(1).saturating_sub(compute_supermajority_stake(total_stake))
 }
 
+/// The least stake among the voters of `evaluation` without which Q3 fails.
+pub(crate) fn compute_independence_margin(evaluation: &crate::Evaluation) -> u64 {
+    let least_stake = evaluation.implementations.iter().map(|tally| tally.independent_stake).min();
+    least_stake.unwrap_or(0).saturating_add(1).saturating_sub(evaluation.total_stake.div_ceil(3))
+}
+
 /// For each implementation, the least stake among the `live` validators without which it no longer agrees.
 pub(crate) fn list_implementation_margins(
     membership: &Membership,

@@ -55,6 +55,21 @@ impl Voter {
             ..Self::assume_best_case(validator)
         }
     }
+
+    /// The same voter, if the programs in `unusable` cannot be its cross-checks.
+    pub fn exclude_cross_checks(self, membership: &Membership, unusable: ImplementationSet) -> Self {
+        let Some(validator) = membership.get_active(self.validator).filter(|_| unusable.0 != 0) else { return self };
+        let candidates = crate::plan_cross_checks(membership, self.validator).candidates.into_iter();
+        // After a swap, the former implementation is a candidate only if it keeps stake.
+        let keeps_stake = |former: &ImplementationId| {
+            self.is_standing
+                || membership.list_active().any(|(id, other)| id != self.validator && other.implementation == *former)
+        };
+        let former = Some(validator.implementation).filter(keeps_stake);
+        let usable = candidates.chain(former).filter(|id| !unusable.contains(*id));
+        let primary = self.declared_implementation.unwrap_or(validator.implementation);
+        Self { attested: usable.chain([primary]).collect(), ..self }
+    }
 }
 
 impl From<&Vote> for Voter {

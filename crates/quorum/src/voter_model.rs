@@ -2,18 +2,21 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use qledger_types::{Declaration, ImplementationId, Membership, SwapState, ValidatorId};
+use qledger_types::{Declaration, ImplementationId, ImplementationSet, Membership, SwapState, ValidatorId};
 
-use crate::analysis::{compute_agreement_margin, compute_supermajority_margin, list_implementation_margins};
+use crate::analysis::{
+    compute_agreement_margin, compute_independence_margin, compute_supermajority_margin, list_implementation_margins,
+};
 use crate::rule::MIN_STANDING_IMPLEMENTATIONS;
 use crate::{Evaluation, Voter, compute_live_margin, evaluate_quorum};
 
-/// Each validator attests every implementation, because it starts the cross-checks that a quorum needs (C23).
+/// Each validator attests every implementation that it can run, because it starts the cross-checks that a quorum needs (C23).
 #[derive(Clone)]
 pub struct VoterModel<'a> {
     /// Without the swaps that no block has recorded.
     pub recorded: &'a Membership,
     swapped: BTreeMap<ValidatorId, Voter>,
+    unusable: BTreeMap<ValidatorId, ImplementationSet>,
 }
 
 impl<'a> VoterModel<'a> {
@@ -21,7 +24,13 @@ impl<'a> VoterModel<'a> {
     pub fn new(recorded: &'a Membership, pending: &[Declaration], states: &[SwapState]) -> Self {
         let standing = states.iter().filter_map(|state| state.declaration).filter(|swap| swap.is_standing());
         let build_entry = |swap: Declaration| (swap.validator, Voter::assume_declared(swap.validator, Some(swap)));
-        Self { recorded, swapped: standing.chain(pending.iter().copied()).map(build_entry).collect() }
+        let unusable = states.iter().map(|state| (state.validator, state.unusable)).collect();
+        Self { recorded, swapped: standing.chain(pending.iter().copied()).map(build_entry).collect(), unusable }
+    }
+
+    /// The model after every unusable program is repaired.
+    pub fn assume_usable_programs(self) -> Self {
+        Self { unusable: BTreeMap::new(), ..self }
     }
 
     /// The model after an ordinary swap of each validator in `targets`.
@@ -52,8 +61,14 @@ impl<'a> VoterModel<'a> {
         self.swapped.get(&id).copied().unwrap_or(Voter::assume_best_case(id))
     }
 
+    fn evaluate_voters(&self, membership: &Membership, voters: impl Iterator<Item = Voter>) -> Evaluation {
+        let get_unusable = |id| self.unusable.get(&id).copied().unwrap_or_default();
+        let limit_voter = |voter: Voter| voter.exclude_cross_checks(membership, get_unusable(voter.validator));
+        evaluate_quorum(membership, voters.map(limit_voter))
+    }
+
     pub fn evaluate_quorum(&self, validators: &BTreeSet<ValidatorId>) -> Evaluation {
-        evaluate_quorum(self.recorded, validators.iter().map(|id| self.get_voter(*id)))
+        self.evaluate_voters(self.recorded, validators.iter().map(|id| self.get_voter(*id)))
     }
 
     /// Like [`Self::evaluate_quorum`], but a quorum must also remain once a block has recorded the swaps. From then on, a
@@ -66,7 +81,7 @@ impl<'a> VoterModel<'a> {
         let get_later_voter = |id: &ValidatorId| {
             Some(self.get_voter(*id)).filter(|voter| voter.is_standing).unwrap_or(Voter::assume_best_case(*id))
         };
-        evaluate_quorum(&self.build_membership(), validators.iter().map(get_later_voter))
+        self.evaluate_voters(&self.build_membership(), validators.iter().map(get_later_voter))
     }
 
     pub fn can_form_quorum(&self, validators: &BTreeSet<ValidatorId>) -> bool {
@@ -97,6 +112,10 @@ impl<'a> VoterModel<'a> {
         let margin =
             compute_supermajority_margin(recorded.sum_validator_stakes(live.iter().copied()), recorded.sum_stake())
                 .min(compute_agreement_margin(list_implementation_margins(&current, ordinary.clone()), min_count));
-        standing_margins.fold(margin, u64::min).max(compute_live_margin(&current, ordinary))
+        // Q3 limits a margin only if cross-checks are unusable.
+        let standing_margin =
+            standing_margins.fold(margin, u64::min).min(compute_independence_margin(&self.evaluate_quorum(live)));
+        let evaluation = self.evaluate_voters(&current, ordinary.iter().copied().map(Voter::assume_best_case));
+        standing_margin.max(compute_live_margin(&current, ordinary).min(compute_independence_margin(&evaluation)))
     }
 }

@@ -26,11 +26,22 @@ pub enum AdmissionError {
     #[error(
         "the change would halt the chain: the ready validators would form no quorum ({}). A joining node is ready once \
          it has caught up as an observer of this node, has a correct clock, and can start its executor. After a \
-         start, every node needs two new blocks to check its clock. {count} are disconnected, behind or not voting, among them {names:?}{}",
+         start, every node needs two new blocks to check its clock. {count} are disconnected, behind or not voting, among them {names:?}{}{}",
         failed_clauses.join(", "),
+        if names_without_cross_check.is_empty() {
+            String::new()
+        } else {
+            format!(". The cross-check programs of {names_without_cross_check:?} are unusable; see their logs")
+        },
         if *has_standing_swap { ". A standing swap is active, whose votes need three other implementations" } else { "" }
     )]
-    NoQuorum { failed_clauses: Vec<&'static str>, count: usize, names: Vec<String>, has_standing_swap: bool },
+    NoQuorum {
+        failed_clauses: Vec<&'static str>,
+        count: usize,
+        names: Vec<String>,
+        names_without_cross_check: Vec<String>,
+        has_standing_swap: bool,
+    },
     #[error(
         "the validators that support rule version {version} would form no quorum{condition}; {count} are disconnected, \
          still importing or run an older executor, among them {names:?}"
@@ -101,14 +112,17 @@ impl<'a> Readiness<'a> {
     fn new(membership: &'a Membership, ready_nodes: &'a [ReadyNode]) -> Self {
         let nodes = ready_nodes.iter().filter_map(|node| {
             let id = membership.find_by_key(&node.key)?;
-            (!node.unusable.contains(membership.get_active(id)?.implementation)).then_some((id, node))
+            let registered = membership.get_active(id)?.implementation;
+            let primary = node.declaration.map_or(registered, |swap| swap.implementation);
+            (!node.unusable.contains(primary)).then_some((id, node))
         });
         Self { membership, nodes: nodes.collect() }
     }
 
-    /// It attests every implementation, because a validator starts the cross-checks that a quorum needs (C23).
+    /// It attests every usable implementation, because a validator starts the cross-checks that a quorum needs (C23).
     fn find_voter(&self, id: ValidatorId) -> Option<Voter> {
-        Some(Voter::assume_declared(id, self.nodes.get(&id)?.declaration))
+        let node = self.nodes.get(&id)?;
+        Some(Voter::assume_declared(id, node.declaration).exclude_cross_checks(self.membership, node.unusable))
     }
 
     /// Returns the number of selected validators, and the first names.
@@ -123,11 +137,15 @@ impl<'a> Readiness<'a> {
             return Ok(());
         }
         let (count, names) = self.list_names(|id| !self.nodes.contains_key(&id));
+        let lacks_cross_check = |id| self.find_voter(id).is_some_and(|voter| voter.attested.list_members().count() < 2);
+        let (_, names_without_cross_check) =
+            self.list_names(|id| !evaluation.has_independence && lacks_cross_check(id));
         let has_standing_swap = self.nodes.values().any(|node| node.declaration.is_some_and(|swap| swap.is_standing()));
         Err(AdmissionError::NoQuorum {
             failed_clauses: evaluation.list_failed_clauses(),
             count,
             names,
+            names_without_cross_check,
             has_standing_swap,
         })
     }

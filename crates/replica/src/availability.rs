@@ -3,7 +3,9 @@
 use qledger_quorum::{Voter, evaluate_quorum};
 use qledger_registry::preview_change;
 use qledger_signer::State;
-use qledger_types::{Declaration, ImplementationSet, Membership, Operation, ReadyNode, Validator, ValidatorId};
+use qledger_types::{
+    Declaration, ImplementationSet, Membership, Operation, PublicKey, ReadyNode, Validator, ValidatorId,
+};
 
 use crate::Replica;
 use crate::context::Context;
@@ -82,7 +84,10 @@ pub(crate) fn can_vote(replica: &Replica) -> bool {
             matches!(find_voting_error(replica), None | Some(VotingError::ClosedRound | VotingError::MissingBatches))
         }
         None => {
-            replica.signer.get_status().is_some_and(|status| status.has_complete_record)
+            replica
+                .signer
+                .get_status()
+                .is_some_and(|status| status.has_complete_record && status.state != State::Recovering)
                 && replica.clock_check.is_clock_confirmed(replica.context.now)
         }
     }
@@ -145,8 +150,9 @@ pub(crate) fn list_ready_nodes(replica: &Replica, silent_validators: &[Validator
             }
         };
         let declaration = swap_state.and_then(|state| state.declaration);
-        let unusable =
+        let observer_unusable =
             context.peers.get_peer(key).map_or_else(|| list_observer_unusable(replica), |peer| peer.observer_unusable);
+        let unusable = swap_state.map_or(observer_unusable, |state| state.unusable);
         // `can_vote` cannot require this of a validator, because a chain that starts or is halted has no samples.
         let is_clock_confirmed = (context.peers.get_peer(key))
             .map_or_else(|| replica.clock_check.is_clock_confirmed(context.now), |peer| peer.is_clock_confirmed);
@@ -173,7 +179,12 @@ pub(crate) fn list_silent_validators(replica: &Replica) -> Vec<ValidatorId> {
 
 /// Whether `operation` is a change that takes the quorum from this proposer and the connected validators that can vote.
 /// It is false if they have none now, so that no false claim of a fault delays a change that keeps the quorums.
-pub(crate) fn is_halting_change(context: &Context, own_swap: Option<Declaration>, operation: &Operation) -> bool {
+pub(crate) fn is_halting_change(
+    context: &Context,
+    own_swap: Option<Declaration>,
+    own_unusable: ImplementationSet,
+    operation: &Operation,
+) -> bool {
     let Operation::Change(approved) = operation else { return false };
     let current = context.get_membership();
     let find_voter = |(id, validator): (ValidatorId, &Validator)| match context.peers.get_peer(&validator.key) {
@@ -183,8 +194,15 @@ pub(crate) fn is_halting_change(context: &Context, own_swap: Option<Declaration>
         peer => (peer.filter(|peer| !peer.cannot_vote))
             .map(|peer| Voter::assume_declared(id, peer.swap_state.and_then(|state| state.declaration))),
     };
+    let list_unusable = |key: &PublicKey| match context.peers.get_peer(key) {
+        _ if *key == context.public_key => own_unusable,
+        peer => peer.and_then(|peer| peer.swap_state).map(|state| state.unusable).unwrap_or_default(),
+    };
     let has_quorum = |membership: &Membership| {
-        evaluate_quorum(membership, membership.list_active().filter_map(find_voter)).is_quorum()
+        let voters = membership.list_active().filter_map(|(id, validator)| {
+            Some(find_voter((id, validator))?.exclude_cross_checks(membership, list_unusable(&validator.key)))
+        });
+        evaluate_quorum(membership, voters).is_quorum()
     };
     has_quorum(current)
         && preview_change(current, context.get_height(), &approved.change.action).is_ok_and(|next| !has_quorum(&next))

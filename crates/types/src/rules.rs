@@ -111,8 +111,8 @@ pub struct ReadyNode {
     pub declaration: Option<crate::Declaration>,
     /// Announced only while the chain runs older rules.
     pub rule_support: Option<RuleSupport>,
-    /// The implementations that an observer could not vote with, because their program does not start or lacks the
-    /// chain's rule version. Empty for a validator.
+    /// The implementations that it could not vote or cross-check with, because their program does not start or lacks
+    /// the chain's rule version.
     #[serde(default)]
     pub unusable: ImplementationSet,
 }

@@ -61,7 +61,9 @@ fn find_needless_dissenters(
 
 impl<'a> Voters<'a> {
     pub fn new(status: &'a ReplicaStatus, votes: &VoteReport) -> Self {
-        let model = VoterModel::new(&status.membership, &status.declarations, &status.swap_states);
+        // Missing cross-checks are a cause of their own, which the votes show.
+        let model =
+            VoterModel::new(&status.membership, &status.declarations, &status.swap_states).assume_usable_programs();
         let online: BTreeSet<_> = status.connected_validators.iter().copied().chain(status.validator).collect();
         let working: BTreeSet<_> = online.iter().copied().filter(|id| !status.silent_validators.contains(id)).collect();
         let dissenters = find_needless_dissenters(&model, votes, &working);

@@ -9,8 +9,10 @@ use clap::ValueEnum;
 use qledger_node::Config;
 use qledger_node::admin::{AdminClient, AdminStatus};
 use qledger_node::key_file::open_key;
+use qledger_quorum::is_supermajority;
+use qledger_schema::NodeState;
 use qledger_storage::DataDirectory;
-use qledger_types::{Genesis, Rejoin, Signable, SigningKey};
+use qledger_types::{Genesis, PublicKey, Rejoin, Signable, SigningKey};
 
 use super::executor::BuiltInExecutor;
 use super::genesis::accounts::open_genesis_checkpoint;
@@ -136,10 +138,47 @@ fn wait_for_status(admin: &AdminClient) -> Result<AdminStatus> {
     }
 }
 
+/// Whether the node may lack a block that has registered its key or its operator's key.
+fn is_possibly_behind(status: &AdminStatus) -> bool {
+    let reached_ids = status.connected_validators.iter().copied().chain(status.validator);
+    let reached_stake = status.membership.sum_validator_stakes(reached_ids);
+    // A validator that needs a rejoin stays in this state after it has fetched every block.
+    status.state == NodeState::Syncing
+        && (status.validator.is_none()
+            || status.network_height > status.height
+            || !is_supermajority(reached_stake, status.membership.sum_stake()))
+}
+
+/// Waits until the node's membership has both keys, or until its refusal is conclusive.
+fn wait_for_registered_keys(admin: &AdminClient, operator_key: PublicKey) -> Result<AdminStatus> {
+    let mut status = wait_for_status(admin)?;
+    let mut deadline = Instant::now() + REJOIN_TIMEOUT;
+    loop {
+        let validator = status.validator.and_then(|id| status.membership.get_active(id));
+        if validator.is_some_and(|entry| entry.operator_key == operator_key) || !is_possibly_behind(&status) {
+            return Ok(status);
+        }
+        if Instant::now() >= deadline {
+            let reason = anyhow!(
+                "the node has not caught up, and has had no block for {REJOIN_TIMEOUT:?}. At height {}, no validator has \
+                 both its key and --operator-key. Running this command again is safe",
+                status.height
+            );
+            return Err(reason).with_exit_status(UNKNOWN_OUTCOME_STATUS, "outcome unknown");
+        }
+        std::thread::sleep(POLL_INTERVAL);
+        let previous_height = status.height;
+        status = admin.get_status().unwrap_or(status);
+        if status.height != previous_height {
+            deadline = Instant::now() + REJOIN_TIMEOUT;
+        }
+    }
+}
+
 /// A permission is for one height and only in the node's memory, so this renews it until it has taken effect.
 fn permit_rejoin(config: &Config, operator_key: &dyn SigningKey) -> Result<()> {
     let admin = AdminClient::new(&config.data_dir);
-    let mut status = wait_for_status(&admin)?;
+    let mut status = wait_for_registered_keys(&admin, operator_key.get_public_key())?;
     let validator = status.validator.context("the node is no validator")?;
     ensure!(!status.is_signer_active, "validator {validator} is not abstaining or recovering, so it needs no rejoin");
     let (mut permitted_height, mut deadline) = (None, Instant::now() + REJOIN_TIMEOUT);

@@ -57,6 +57,9 @@ pub struct AdminStatus {
     pub key: PublicKey,
     pub state: NodeState,
     pub height: Height,
+    /// The finalized height that its peers report.
+    #[serde(default)]
+    pub network_height: Height,
     pub round: Round,
     pub membership: Membership,
     #[serde(default)]
@@ -73,6 +76,9 @@ pub struct AdminStatus {
     /// The programs that the configuration or a swap names, by implementation name.
     pub programs: BTreeMap<String, Program>,
     pub connected_validators: Vec<ValidatorId>,
+    /// The connected peers that are no validators.
+    #[serde(default)]
+    pub connected_observers: Vec<PublicKey>,
     /// Swaps seen in votes and not yet recorded on chain.
     pub declarations: Vec<Declaration>,
     #[serde(default)]

@@ -219,6 +219,7 @@ fn build_status(node: &Node) -> Result<AdminStatus> {
         key: node.key.get_public_key(),
         state: status.state,
         height: status.finalized_height,
+        network_height: status.network_height,
         round: status.round,
         membership: Arc::unwrap_or_clone(status.membership),
         has_consensus_version_2: status.has_consensus_version_2,
@@ -233,6 +234,9 @@ fn build_status(node: &Node) -> Result<AdminStatus> {
         executors: status.executors,
         programs: node.programs.list_programs(),
         connected_validators: status.connected_validators,
+        connected_observers: (node.network.get_peers().into_iter())
+            .filter_map(|peer| (!peer.is_validator).then_some(peer.key))
+            .collect(),
         contradicted_implementations: status.contradicted_implementations,
         declarations: status.declarations,
         swap_states: status.swap_states,

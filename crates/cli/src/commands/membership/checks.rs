@@ -76,7 +76,9 @@ pub fn print_rotation_pause(membership: &Membership, rotation: &Rotation, ready_
     if is_finality_paused_by_rotation(membership, rotation, ready_nodes) {
         print_progress!(
             "warning: the other ready validators form no quorum, so finality pauses from this rotation until validator {} \
-             restarts with the new key. To avoid the pause, first run a node with that key as an observer",
+             restarts with the new key. A new signer directory also needs `qledger node \
+             rejoin` while another validator is down. To avoid the pause, first run a node with that key as an observer \
+             of the node that gets the rotation",
             rotation.validator
         );
     }

@@ -8,8 +8,9 @@ use anyhow::{Context, Result, bail, ensure};
 use qledger_devnet::{Layout, Manifest};
 use qledger_node::Config;
 use qledger_node::admin::{AdminClient, AdminStatus};
+use qledger_registry::is_finality_paused_by_rotation;
 use qledger_schema::NodeState;
-use qledger_types::{ApprovedChange, Change, ChangeAction, Hash, Membership, Operation};
+use qledger_types::{ApprovedChange, Change, ChangeAction, Hash, Membership, Operation, Rotation};
 
 use super::checks::print_rotation_pause;
 use super::file::read_operation;
@@ -66,6 +67,7 @@ fn record_operation(admin: &AdminClient, mut operation: Operation, timeout_secon
     if !is_sequence_used(&status.membership, &operation) {
         remove_foreign_approvals(&status.membership, &mut operation);
         if let Operation::Rotation(rotation) | Operation::ProvedRotation { rotation, .. } = &operation {
+            status = wait_for_successor(admin, status, rotation, deadline)?;
             print_rotation_pause(&status.membership, rotation, &status.ready_nodes);
         }
         admin.submit_operation(operation.clone())?;
@@ -89,6 +91,30 @@ fn record_operation(admin: &AdminClient, mut operation: Operation, timeout_secon
     }
     print_line!("In effect at height {}, membership epoch {}", status.height, status.membership.epoch);
     Ok(ExitCode::SUCCESS)
+}
+
+/// Waits while the quorum needs a node that runs with the new key and is not ready. As an observer, its signer recovers
+/// while blocks are finalized. As a needed validator, it would wait for every other validator, or for a rejoin.
+fn wait_for_successor(
+    admin: &AdminClient,
+    mut status: AdminStatus,
+    rotation: &Rotation,
+    deadline: Instant,
+) -> Result<AdminStatus> {
+    while (status.key == rotation.key || status.connected_observers.contains(&rotation.key))
+        && is_finality_paused_by_rotation(&status.membership, rotation, &status.ready_nodes)
+    {
+        ensure!(
+            Instant::now() < deadline,
+            "the rotation would halt the chain, so nothing was submitted: the quorum needs the node with key {}, which \
+             is not ready. It must have caught up, have a correct clock, and be able to start its executor. To rotate \
+             anyway, stop that node first",
+            rotation.key
+        );
+        std::thread::sleep(POLL_INTERVAL);
+        status = admin.get_status()?;
+    }
+    Ok(status)
 }
 
 fn merge_files(paths: &[PathBuf], chain_id: Hash) -> Result<Operation> {

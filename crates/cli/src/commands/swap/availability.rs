@@ -29,6 +29,11 @@ pub enum UnavailableValidators {
          node that holds the signer, or through the API of a live validator, or add --allow-no-quorum"
     )]
     Unknown,
+    #[error(
+        "this swap would halt finality, because Q3 would need cross-checks whose programs are unusable. The validators' logs \
+         name them. Nothing was swapped. Repair them, choose another --to, or add --allow-no-quorum"
+    )]
+    CrossChecks,
 }
 
 /// One node's view of the validators.
@@ -103,6 +108,8 @@ impl Availability {
         let selected = BTreeSet::from_iter(targets.keys().copied());
         if swapped.evaluate_lasting_quorum(&voters).is_quorum() {
             Ok(Some(unavailable))
+        } else if swapped.clone().assume_usable_programs().evaluate_lasting_quorum(&voters).is_quorum() {
+            Err(UnavailableValidators::CrossChecks)
         } else if swapped.evaluate_lasting_quorum(&(&voters | &selected)).is_quorum() {
             Err(UnavailableValidators::Swapped(Vec::from_iter(&selected - &voters)))
         } else {

@@ -1,18 +1,19 @@
 //! Declarations that are signed offline, for use during a later halt.
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use qledger_node::key_file::open_key;
 use qledger_types::{
-    Declaration, Genesis, Hash, ImplementationId, Membership, PublicKey, Signable, Signed, ValidatorId,
+    Declaration, Genesis, Hash, ImplementationId, Membership, Signable, Signed, SigningKey, ValidatorId,
 };
 use serde::{Deserialize, Serialize};
 
 use super::find_implementation;
 use super::nodes::Node;
 use crate::files::{check_chain_id, check_version, read_genesis, read_json};
-use crate::output::print_line;
+use crate::output::{print_line, print_progress};
 use crate::output_file::OutputFile;
 
 const DECLARATION_FILE_VERSION: u32 = 1;
@@ -29,10 +30,35 @@ pub struct SignArguments {
     /// Must exceed the sequence number of the validator's last swap
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..))]
     sequence: u64,
-    #[arg(long, value_name = "FILE")]
-    operator_key: PathBuf,
+    #[command(flatten)]
+    key: OperatorKeyArguments,
     #[arg(long, value_name = "FILE")]
     output: PathBuf,
+}
+
+/// The key of a command that signs offline.
+#[derive(clap::Args)]
+pub struct OperatorKeyArguments {
+    #[arg(long, value_name = "FILE")]
+    operator_key: PathBuf,
+    /// The operator key has been replaced since genesis, so only the node can check it
+    #[arg(long)]
+    replaced_key: bool,
+}
+
+impl OperatorKeyArguments {
+    /// A validator that joined later is not in genesis, so only the node can check its operator key.
+    pub fn open_key(&self, genesis: &Genesis, validator: ValidatorId) -> Result<Arc<dyn SigningKey>> {
+        let key = open_key(&self.operator_key)?;
+        let entry = genesis.validators.get(usize::from(validator));
+        ensure!(
+            self.replaced_key || entry.is_none_or(|entry| entry.operator_key == key.get_public_key()),
+            "{} is not the operator key of validator {validator} in genesis; add --replaced-key if a membership change \
+             has replaced that key",
+            self.operator_key.display()
+        );
+        Ok(key)
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -78,17 +104,10 @@ pub fn read_declaration(path: &Path, node: &Node) -> Result<Signed<Declaration>>
     node.verify_declaration(declaration)
 }
 
-/// A validator that joined later is not in genesis, so only the node can check its operator key.
-pub fn check_genesis_operator(genesis: &Genesis, validator: ValidatorId, key: PublicKey, path: &Path) -> Result<()> {
-    let is_operator = genesis.validators.get(usize::from(validator)).is_none_or(|entry| entry.operator_key == key);
-    ensure!(is_operator, "{} is not the operator key of validator {validator}", path.display());
-    Ok(())
-}
-
 pub fn sign_offline(arguments: &SignArguments) -> Result<()> {
     let SignArguments { validator, sequence, ref to, .. } = *arguments;
-    let (genesis, key) = (read_genesis(&arguments.genesis)?, open_key(&arguments.operator_key)?);
-    check_genesis_operator(&genesis, validator, key.get_public_key(), &arguments.operator_key)?;
+    let genesis = read_genesis(&arguments.genesis)?;
+    let key = arguments.key.open_key(&genesis, validator)?;
     let implementation =
         find_implementation(&genesis.implementations, to).or_else(|error| to.parse().or(Err(error)))?;
     let chain_id = genesis.compute_chain_id();
@@ -98,5 +117,9 @@ pub fn sign_offline(arguments: &SignArguments) -> Result<()> {
         .restrict_to_owner()
         .write_json(&DeclarationFile { version: DECLARATION_FILE_VERSION, chain_id, declaration })?;
     print_line!("Signed: validator {validator} swaps to {to}, with sequence number {sequence}.");
+    print_progress!(
+        "Only a node knows the current operator key and sequence number. Check the file with `qledger swap \
+         --declaration FILE --dry-run`."
+    );
     Ok(())
 }

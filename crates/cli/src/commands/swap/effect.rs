@@ -21,7 +21,9 @@ pub fn check_quorum_remains(model: &VoterModel, targets: &Targets, allow_no_quor
     let count = model.recorded.parameters.min_implementations;
     let mut problem =
         format!("this swap leaves no possible quorum: {count} implementations must each hold 2% of all stake");
-    if swapped.list_standing_validators().next().is_some() {
+    if swapped.clone().assume_usable_programs().is_quorum_possible() {
+        problem = "this swap leaves no possible quorum: Q3 needs cross-checks whose programs are unusable".into();
+    } else if swapped.list_standing_validators().next().is_some() {
         problem += ", and a validator with an active standing swap counts for none";
     }
     ensure!(
@@ -79,11 +81,12 @@ pub fn print_effect(
         current.parameters.min_implementations
     );
     let largest_voted = evaluation.implementations.iter().map(|tally| tally.voted_stake).max().unwrap_or(0);
+    let independent_stake = evaluation.implementations.iter().map(|tally| tally.independent_stake).min().unwrap_or(0);
     print_line!(
         "  Q3 {}: {} votes outside the largest implementation, and cross-checks raise that to {}; 1/3 must",
         format_verdict(evaluation.has_independence),
         format_share(evaluation.voted_stake - largest_voted, total_stake),
-        format_share(evaluation.voted_stake, total_stake)
+        format_share(independent_stake, total_stake)
     );
     let everyone = current.list_active().map(|(id, _)| id).collect();
     let [before, after] = [model, &swapped].map(|model| format_share(model.compute_margin(&everyone), total_stake));

@@ -4,10 +4,9 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use qledger_node::config::StandingSwap;
-use qledger_node::key_file::open_key;
 use qledger_types::{MAX_IMPLEMENTATIONS, ValidatorId};
 
-use super::declaration::check_genesis_operator;
+use super::declaration::OperatorKeyArguments;
 use crate::files::read_genesis;
 use crate::output::print_line;
 
@@ -20,19 +19,14 @@ pub struct StandingArguments {
     /// How long a dispute must have lasted
     #[arg(long, value_name = "MS")]
     after_ms: u32,
-    #[arg(long, value_name = "FILE")]
-    operator_key: PathBuf,
-    /// The operator key has been replaced since genesis, so only the node can check it
-    #[arg(long)]
-    replaced_key: bool,
+    #[command(flatten)]
+    key: OperatorKeyArguments,
 }
 
 pub fn print_standing_swap(arguments: &StandingArguments) -> Result<()> {
-    let StandingArguments { validator, after_ms, ref operator_key, .. } = *arguments;
-    let (genesis, key) = (read_genesis(&arguments.genesis)?, open_key(operator_key)?);
-    if !arguments.replaced_key {
-        check_genesis_operator(&genesis, validator, key.get_public_key(), operator_key)?;
-    }
+    let StandingArguments { validator, after_ms, .. } = *arguments;
+    let genesis = read_genesis(&arguments.genesis)?;
+    let key = arguments.key.open_key(&genesis, validator)?;
     // The signatures also cover implementations that are registered later.
     let swap = StandingSwap::sign_declarations(
         &genesis.compute_chain_id(),
