@@ -43,3 +43,18 @@ def test_bug_910_primary_replaces_an_isolated_standby_that_connected_first():
         wait_for_value(lambda: "connected to the signer" in cluster.read_log(STANDBY))
         cluster.start_nodes(*cluster.indexes)
         assert cluster.poll_for_blocks(1, 5, 3 * ISOLATION_TIMEOUT_S)
+
+
+def test_bug_910_second_standby_replaces_an_isolated_one():
+    with Cluster() as cluster:
+        second_standby = STANDBY + 1
+        signer_command = configure_remote_signer(cluster, cluster.reserve_address(), PRIMARY, STANDBY, second_standby)
+        cluster.start_process("signer", *signer_command)
+        for peer in (1, 2, 3):
+            override_address(cluster, STANDBY, peer, cluster.reserve_address())
+        cluster.start_network()
+        cluster.stop_processes(PRIMARY)
+        cluster.start_nodes(STANDBY)
+        wait_for_value(lambda: "connected to the signer" in cluster.read_log(STANDBY))
+        cluster.start_nodes(second_standby)
+        wait_for_value(lambda: cluster.get_status(second_standby, "is_voting"), 6 * ISOLATION_TIMEOUT_S)

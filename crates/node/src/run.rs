@@ -27,7 +27,7 @@ use crate::metrics::Metrics;
 use crate::node::Node;
 use crate::programs::Programs;
 use crate::signer::RemoteSigner;
-use crate::state_sync::{close_ledger, supervise_ledger};
+use crate::state_sync::{close_ledger, has_unconfirmed_header, supervise_ledger};
 use crate::sync_server::SyncServer;
 use crate::thread_limit::check_thread_limit;
 use crate::verification::VerificationPool;
@@ -170,7 +170,8 @@ pub(crate) fn start_node(config: Config, interceptor: Arc<dyn Interceptor>) -> R
     });
     if let Some(signer) = &node.remote_signer {
         let weak_node = Arc::downgrade(&node);
-        signer.set_isolation_check(move || weak_node.upgrade().is_some_and(|node| node.is_isolated()));
+        signer.set_lacks_trusted_header(has_unconfirmed_header(&node)?);
+        signer.set_isolation_check(move || weak_node.upgrade().is_none_or(|node| node.is_isolated()));
         // N3: the peers would refuse the standby that holds the signer.
         let node = Arc::downgrade(&node);
         signer.set_loss_handler(move || {

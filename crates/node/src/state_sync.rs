@@ -1,6 +1,7 @@
 //! Opens the ledger and starts the replica, and replaces both whenever state sync beats block catch-up or
 //! the state is damaged.
 
+mod standby;
 mod trust;
 
 use std::convert::Infallible;
@@ -15,6 +16,7 @@ use qledger_types::ChainVerifier;
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
 
+pub use self::trust::has_unconfirmed_header;
 use self::trust::{StartingPoint, confirm_stored_history, establish_trust};
 use crate::inbox::Input;
 use crate::node::Node;

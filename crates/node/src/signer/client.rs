@@ -4,14 +4,14 @@ use std::net::{Shutdown, TcpStream, ToSocketAddrs};
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use qledger_network::{BlockingClientStream, Tls};
-use qledger_signer::{Request, Response};
-use qledger_types::{Hash, KeyError, PublicKey, Signature, SigningKey};
+use qledger_signer::{Output, Request, Response};
+use qledger_types::{Hash, Header, KeyError, PublicKey, Signature, SigningKey};
 use serde::{Deserialize, Serialize};
 
 use super::wire::{BUSY_REASON, Hello, KeyRequest, Purpose, SignatureReply, WIRE_VERSION, read_frame, write_frame};
@@ -50,6 +50,8 @@ pub struct RemoteSigner {
     isolation_check: OnceLock<Box<dyn Fn() -> bool + Send + Sync>>,
     loss_handler: OnceLock<Box<dyn Fn() + Send + Sync>>,
     is_busy: AtomicBool,
+    lacks_trusted_header: AtomicBool,
+    start_time_ms: u64,
 }
 
 impl RemoteSigner {
@@ -65,6 +67,8 @@ impl RemoteSigner {
             isolation_check: OnceLock::new(),
             loss_handler: OnceLock::new(),
             is_busy: AtomicBool::new(false),
+            lacks_trusted_header: AtomicBool::new(false),
+            start_time_ms: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
         })
     }
 
@@ -87,6 +91,20 @@ impl RemoteSigner {
     /// If `is_isolated` has held since this node's admission, the signer may serve another node instead.
     pub(crate) fn set_isolation_check(&self, is_isolated: impl Fn() -> bool + Send + Sync + 'static) {
         self.isolation_check.get_or_init(|| Box::new(is_isolated));
+    }
+
+    /// Such a node cannot start a replica, so its heartbeats report it as isolated.
+    pub(crate) fn set_lacks_trusted_header(&self, lacks_trusted_header: bool) {
+        self.lacks_trusted_header.store(lacks_trusted_header, Ordering::Relaxed);
+    }
+
+    /// The signer's latest finalized header, if it is newer than this process. No replica may be running.
+    pub(crate) fn read_header_since_start(&self) -> Result<Option<Header>> {
+        ensure!(!self.is_busy(), BUSY_REASON);
+        let Output::Record(record) = self.send_request(&Request::Start)?.result? else {
+            bail!("the signer's response to Start has no record");
+        };
+        Ok(record.parent.map(|parent| parent.header.clone()).filter(|header| header.time_ms > self.start_time_ms))
     }
 
     /// `handler` is called repeatedly while the signer serves another node, or may do so.
@@ -133,7 +151,8 @@ impl RemoteSigner {
     }
 
     fn send_heartbeat(&self) -> Result<()> {
-        let is_isolated = self.isolation_check.get().is_none_or(|is_isolated| is_isolated());
+        let is_isolated = self.isolation_check.get().is_none_or(|is_isolated| is_isolated())
+            || self.lacks_trusted_header.load(Ordering::Relaxed);
         if exchange_frames::<SignatureReply>(&mut self.key_stream.lock(), &KeyRequest::Heartbeat { is_isolated })
             .is_err()
         {

@@ -12,6 +12,7 @@ use qledger_storage::{
 use qledger_sync::{Conflict, ConflictKind, Server, Transport, TrustedPeers, has_former_keys};
 use qledger_types::{ChainVerifier, FinalizedBlock, Header, Height, Membership, MembershipTransition, TrustedHeader};
 
+use super::standby::{discover_header, renew_trusted_header};
 use super::{
     FetchOutcome, fetch_first_snapshot, fetch_or_recover, fetch_snapshot, install_snapshot, open_ledger,
     wait_for_state_damage,
@@ -68,6 +69,11 @@ pub fn record_mismatch(node: &Node, error: StorageError) -> anyhow::Error {
     }
 }
 
+pub fn has_unconfirmed_header(node: &Node) -> Result<bool> {
+    let Some(trusted) = node.config.trusted_header else { return Ok(false) };
+    Ok(read_marker(node, CONFIRMED_FILE_NAME)? != Some(trusted.to_string()))
+}
+
 /// Returns the ledger once it contains the configured header, if there is one, and the stored transition that replaced
 /// its keys. Until then no replica runs.
 pub async fn establish_trust(node: &Arc<Node>, mut ledger: Option<Arc<Ledger>>) -> Result<Option<Arc<Ledger>>> {
@@ -91,26 +97,42 @@ pub async fn establish_trust(node: &Arc<Node>, mut ledger: Option<Arc<Ledger>>) 
             (None, Some(header)) => TrustedPeers::from_epoch_end(node.clone(), header),
             (None, None) => break,
         });
-        let (trusted, is_exempt) = (peers.get_trusted_header(), is_exempt || selected.is_none());
-        let find_peer = async {
-            tokio::select! {
-                _ = wait_for_trusted_header(&peers, trusted) => {}
-                never = peers.run_discovery() => match never {},
-            }
+        let head_time_ms = ledger.as_ref().map_or(0, |ledger| ledger.get_head().tip.time_ms);
+        let is_usable =
+            |header: &Header| is_exempt || selected.is_none() || is_recent(node, header.time_ms.max(head_time_ms));
+        let find_peers = async {
+            let may_renew = selected.is_some() && conflict.is_none();
+            let renewed = if may_renew { renew_trusted_header(node, &peers, is_usable).await } else { None };
+            let peers = renewed.unwrap_or_else(|| Arc::clone(&peers));
+            let header = wait_for_trusted_header(&peers).await.clone();
+            (peers, header)
         };
-        if ledger.is_none()
-            && let FetchOutcome::Recovered(recovered) = fetch_or_recover(node, find_peer).await?
-        {
-            ledger = Some(recovered);
-            continue;
-        }
+        ledger.iter().for_each(|ledger| node.connect_validators(&ledger.get_head().tip.registry.membership));
+        serve_stored_blocks(node, ledger.as_ref(), peers.get_trusted_header())?;
+        let (peers, header) = match ledger {
+            Some(_) => find_peers.await,
+            None => match fetch_or_recover(node, find_peers).await? {
+                FetchOutcome::Fetched(found) => found,
+                FetchOutcome::Recovered(recovered) => {
+                    ledger = Some(recovered);
+                    continue;
+                }
+            },
+        };
+        ensure!(is_usable(&header), build_age_error(node, header.height));
+        node.remote_signer.iter().for_each(|signer| signer.set_lacks_trusted_header(false));
         ledger = Some(tokio::select! {
-            ledger = reach_header(node, &peers, trusted, ledger, is_exempt) => ledger?,
+            ledger = reach_header(node, &peers, &header, ledger) => ledger?,
             never = peers.run_discovery() => match never {},
         });
+        if selected.is_some_and(|selected| selected != peers.get_trusted_header()) {
+            // Fails if the signer's history has another block at the configured height.
+            select_header(node, ledger.as_deref(), true)?;
+        }
         *node.sync_source.write() = None;
         has_reached_header = true;
     }
+    node.remote_signer.iter().for_each(|signer| signer.set_lacks_trusted_header(false));
     configured.iter().try_for_each(|trusted| write_marker(node, CONFIRMED_FILE_NAME, trusted))?;
     if conflict.is_some() {
         std::fs::remove_file(node.config.data_dir.join(CONFLICT_FILE_NAME))?;
@@ -176,7 +198,7 @@ fn select_header(node: &Node, ledger: Option<&Ledger>, is_exempt: bool) -> Resul
         };
         match stored_hash {
             Some(hash) if hash != trusted.block_hash => return Err(build_mismatch_error(node, trusted)),
-            None if read_marker(node, CONFIRMED_FILE_NAME)? != Some(trusted.to_string()) => return Ok(Some(trusted)),
+            None if has_unconfirmed_header(node)? => return Ok(Some(trusted)),
             _ => unreached = Some(trusted).filter(|trusted| trusted.height > height),
         }
     }
@@ -342,13 +364,10 @@ async fn check_archived_fork(node: &Node, header: &Header, memberships: &[&Membe
     }
 }
 
-async fn wait_for_trusted_header(peers: &TrustedPeers<Node>, trusted: TrustedHeader) -> &Header {
+async fn wait_for_trusted_header(peers: &TrustedPeers<Node>) -> &Header {
     loop {
-        match tokio::time::timeout(WARNING_INTERVAL, peers.wait_for_header()).await {
-            Ok(header) => return header,
-            Err(_) => {
-                tracing::error!(%trusted, "no connected peer holds the trusted header; check it and network.seeds")
-            }
+        if let Some(header) = discover_header(peers, WARNING_INTERVAL).await {
+            return header;
         }
     }
 }
@@ -356,15 +375,10 @@ async fn wait_for_trusted_header(peers: &TrustedPeers<Node>, trusted: TrustedHea
 async fn reach_header(
     node: &Arc<Node>,
     peers: &Arc<TrustedPeers<Node>>,
-    trusted: TrustedHeader,
+    header: &Header,
     mut ledger: Option<Arc<Ledger>>,
-    is_exempt: bool,
 ) -> Result<Arc<Ledger>> {
-    ledger.iter().for_each(|ledger| node.connect_validators(&ledger.get_head().tip.registry.membership));
-    serve_stored_blocks(node, ledger.as_ref(), trusted)?;
-    let header = wait_for_trusted_header(peers, trusted).await;
-    let head_time_ms = ledger.as_ref().map_or(0, |ledger| ledger.get_head().tip.time_ms);
-    ensure!(is_exempt || is_recent(node, header.time_ms.max(head_time_ms)), build_age_error(node, header.height));
+    let trusted = peers.get_trusted_header();
     let verifier = Arc::new(ChainVerifier(node.chain_id));
     let is_fatal = |conflict: &Conflict| conflict.kind != ConflictKind::FormerKeys;
     loop {

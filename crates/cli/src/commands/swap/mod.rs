@@ -32,7 +32,7 @@ use super::executor::resolve_program;
 use crate::connection::{NetworkArguments, run_async};
 use crate::output::{UNKNOWN_OUTCOME_STATUS, convert_to_exit_code, print_line, print_progress};
 
-/// How long a refusal waits for a swapped validator to catch up.
+/// How long the command waits for a swapped validator to catch up.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
@@ -194,9 +194,9 @@ fn swap_through_sockets(arguments: &Arguments) -> Result<ExitCode> {
         return report_swaps(accepted.len(), nodes.len() + unreachable_count);
     }
     print_line!(
-        "\nOutcome unknown: the signers of validators {unconfirmed:?} have not stored the swap. It takes effect once the \
-         node that accepted it holds the signer, unless that has stored another swap. If another node holds the signer, \
-         repeat the swap there. {} other swaps are confirmed.",
+        "\nOutcome unknown: the signers of validators {unconfirmed:?} have not stored the swap, or their nodes may be \
+         behind. It takes effect once the node that accepted it holds the signer, unless that or the chain has stored another \
+         swap. Repeat the swap once the node that holds the signer has caught up. {} other swaps are confirmed.",
         accepted.len() - unconfirmed.len()
     );
     Ok(UNKNOWN_OUTCOME_STATUS.into())

@@ -11,13 +11,14 @@ use qledger_node::admin::{AdminClient, AdminStatus};
 use qledger_node::key_file::open_key;
 use qledger_quorum::{VoterModel, verify_declaration};
 use qledger_registry::READINESS_POLL_INTERVAL;
-use qledger_schema::ExecutorState;
+use qledger_schema::{ExecutorState, NodeState};
 use qledger_types::{ChainVerifier, Declaration, Genesis, ImplementationId, Signable, Signed, ValidatorId};
 
-use super::Arguments;
 use super::availability::Availability;
 use super::declaration::{build_next_declaration, is_recorded};
 use super::target::select_validators;
+use super::{Arguments, CATCH_UP_TIMEOUT};
+use crate::commands::node::is_possibly_behind;
 use crate::output::print_progress;
 
 /// A node that is slower than this does not delay the swap of the others.
@@ -67,10 +68,12 @@ impl Node {
     }
 
     /// Returns whether the node lists `declaration` within `CONFIRMATION_TIMEOUT`, which it does once its signer has it.
+    /// A node that is behind also lists one whose sequence a later block has used.
     pub fn wait_for_confirmation(&self, declaration: &Declaration) -> bool {
         let deadline = Instant::now() + CONFIRMATION_TIMEOUT;
         let is_confirmed = |status: AdminStatus| {
-            status.declarations.contains(declaration) || is_recorded(&status.membership, declaration)
+            !is_possibly_behind(&status)
+                && (status.declarations.contains(declaration) || is_recorded(&status.membership, declaration))
         };
         while !self.admin.get_status().is_ok_and(is_confirmed) {
             if Instant::now() >= deadline {
@@ -84,6 +87,18 @@ impl Node {
     pub fn verify_declaration(&self, declaration: Signed<Declaration>) -> Result<Signed<Declaration>> {
         verify_declaration(&self.status.membership, &ChainVerifier(self.status.chain_id), &declaration)?;
         Ok(declaration)
+    }
+}
+
+/// A node that is behind does not know the next sequence. After `timeout`, only the confirmation can detect that.
+fn wait_for_catch_up(admin: &AdminClient, timeout: Duration) -> Result<AdminStatus> {
+    let deadline = Instant::now() + timeout;
+    loop {
+        let status = admin.get_status()?;
+        if status.state != NodeState::Syncing || status.network_height <= status.height || Instant::now() >= deadline {
+            return Ok(status);
+        }
+        std::thread::sleep(READINESS_POLL_INTERVAL);
     }
 }
 
@@ -104,7 +119,7 @@ pub fn select_nodes(arguments: &Arguments) -> Result<Selection> {
         Some(config_path) => {
             let config = Config::load(config_path)?;
             let admin = AdminClient::new(config.data_dir.clone());
-            let status = admin.get_status()?;
+            let status = wait_for_catch_up(&admin, CATCH_UP_TIMEOUT)?;
             let node = Node::new(admin, None, status).context("the node is no validator")?;
             (vec![node], config.load_genesis()?)
         }
