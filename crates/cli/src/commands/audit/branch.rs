@@ -25,7 +25,7 @@ pub fn select_branch(
         run_async(async {
             let client = build_stateless_client(&arguments.network, genesis)?;
             let is_final = client.get_latest_header().await?.height >= height;
-            Ok(if is_final { Some(client.get_header(height).await?.block_hash) } else { None })
+            Ok(if is_final { Some(client.get_header(height).await.map(|header| header.block_hash)) } else { None })
         })
     };
     // A binary search for the last segment that ends with the nodes' block. That is usually the store's last one.
@@ -33,15 +33,20 @@ pub fn select_branch(
     let (mut segments, mut found, mut witness) = (1..segment + 1, None, "the listed nodes'");
     while !segments.is_empty() {
         let height = segment.saturating_mul(SEGMENT_HEIGHTS).min(last_height);
-        let Ok(block_hash) = fetch_block_hash(height) else {
-            (found, witness) = (find_shorter_trusted_branch(arguments, listing)?, "the trusted header's");
-            break;
-        };
-        match block_hash.map_or(Ok(None), |hash| listing.find_branch(height, hash))? {
-            Some(branch) => (segments.start, found) = (segment + 1, Some((height, branch))),
+        let Ok(block_hash) = fetch_block_hash(height) else { break };
+        match block_hash {
+            Some(Ok(hash)) => match listing.find_branch(height, hash)? {
+                Some(branch) => (segments.start, found) = (segment + 1, Some((height, branch))),
+                None => segments.end = segment,
+            },
+            // The nodes have pruned that height, and thus every lower one.
+            Some(Err(_)) => segments.start = segment + 1,
             None => segments.end = segment,
         }
         segment = segments.start.midpoint(segments.end);
+    }
+    if found.is_none() {
+        (found, witness) = (find_shorter_trusted_branch(arguments, listing)?, "the trusted header's");
     }
     let Some((height, branch)) = found else { return Ok(None) };
     if !listing.has_conflict(height)? {
