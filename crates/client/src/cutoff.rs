@@ -25,35 +25,51 @@ async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'stat
 impl Client {
     /// The last block whose time is at most `time_ms`. Waits, up to the timeout, for a later block, which proves that.
     pub async fn find_height(&self, time_ms: u64) -> Result<Height, ClientError> {
-        let attempt = |node: RawClient| async move {
-            let HeightView { height, .. } = node.get_json(&format!("/v1/height?time_ms={time_ms}")).await?;
-            let next = self.fetch_header(&node, height.saturating_add(1)).await?;
-            if !(self.fetch_header(&node, height).await?.time_ms..next.time_ms).contains(&time_ms) {
-                return Err(node.reject_response(format!("block {height} is not the last one at time_ms {time_ms}")));
+        self.run_call(RequestKind::NextBlock, |node| self.fetch_height(node, time_ms)).await
+    }
+
+    pub(crate) async fn fetch_height(&self, node: RawClient, time_ms: u64) -> Result<Height, ClientError> {
+        let HeightView { height, .. } = node.get_json(&format!("/v1/height?time_ms={time_ms}")).await?;
+        let next = self.fetch_header(&node, height.saturating_add(1)).await?;
+        if !(self.fetch_header(&node, height).await?.time_ms..next.time_ms).contains(&time_ms) {
+            return Err(node.reject_response(format!("block {height} is not the last one at time_ms {time_ms}")));
+        }
+        Ok(height)
+    }
+
+    /// Like [`Self::run_call`], but returns `None` once every available node has answered that it lacks the history.
+    /// An error would also need that answer from the nodes that are down (K12).
+    pub(crate) async fn run_unless_pruned<T, F: Future<Output = Result<T, ClientError>>>(
+        &self,
+        kind: RequestKind,
+        attempt: impl Fn(RawClient) -> F,
+    ) -> Result<Option<T>, ClientError> {
+        let refusing_urls = &Mutex::new(HashSet::new());
+        let attempt = |node: RawClient| {
+            let (url, request) = (node.get_url().to_owned(), attempt(node));
+            async move {
+                match request.await {
+                    Err(error) if error.get_code() == Some(ErrorCode::HistoryUnavailable) => {
+                        let (nodes, mut refusing_urls) = (&self.node_set, refusing_urls.lock());
+                        refusing_urls.insert(url);
+                        let may_have_history = |index| {
+                            nodes.is_available(index) && !refusing_urls.contains(nodes.get_node(index).get_url())
+                        };
+                        if nodes.list_indexes(0).any(may_have_history) { Err(error) } else { Ok(None) }
+                    }
+                    result => result.map(Some),
+                }
             }
-            Ok(height)
         };
-        self.run_call(RequestKind::NextBlock, attempt).await
+        self.run_call(kind, attempt).await
     }
 
     /// The balance and entry count after the block at `height`. Both are 0 before the account's opening.
     pub async fn get_balance_at(&self, id: AccountId, height: Height) -> Result<BalanceView, ClientError> {
         self.wait_for_height(height).await?;
         let current = &self.get_account(id).await?;
-        let refusing_urls = &Mutex::new(HashSet::new());
-        let attempt = |node: RawClient| async move {
-            match self.fetch_past_balance(&node, current, height).await {
-                Err(error) if error.get_code() == Some(ErrorCode::HistoryUnavailable) => {
-                    let (nodes, mut refusing_urls) = (&self.node_set, refusing_urls.lock());
-                    refusing_urls.insert(node.get_url().to_owned());
-                    let may_have_entry =
-                        |index| nodes.is_available(index) && !refusing_urls.contains(nodes.get_node(index).get_url());
-                    if nodes.list_indexes(0).any(may_have_entry) { Err(error) } else { Ok(None) }
-                }
-                result => result.map(Some),
-            }
-        };
-        let (balance, entry_count) = match self.run_call(RequestKind::Download, attempt).await? {
+        let attempt = |node| async move { self.fetch_past_balance(&node, current, height).await };
+        let (balance, entry_count) = match self.run_unless_pruned(RequestKind::Download, attempt).await? {
             Some(proved) => proved,
             None => self.scan_past_balance(current, height).await?,
         };

@@ -3,10 +3,9 @@
 use std::collections::{BTreeSet, HashMap};
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use qledger_schema::ErrorCode;
 use qledger_types::{Height, TransactionBody};
 
-use crate::{Client, ClientError, Payment};
+use crate::{Client, ClientError, Payment, RequestKind};
 
 /// How far the clock that supplied a creation time may be ahead of block time.
 const CLOCK_SKEW_MS: u64 = 60_000;
@@ -167,10 +166,8 @@ impl Client {
         if is_sufficient {
             return Ok(cached_height);
         }
-        match Box::pin(self.find_height(time_ms)).await {
-            // A node may still have the result. Without one, K17 fails and names the missing history.
-            Err(error) if error.get_code() == Some(ErrorCode::HistoryUnavailable) => Ok(cached_height),
-            result => result,
-        }
+        let search = self.run_unless_pruned(RequestKind::NextBlock, |node| self.fetch_height(node, time_ms));
+        // A node may still have the result. Without one, K17 fails and names the missing history.
+        Ok(Box::pin(search).await?.unwrap_or(cached_height))
     }
 }

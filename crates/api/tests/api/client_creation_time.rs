@@ -3,11 +3,16 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::Router;
+use axum::extract::Request;
+use axum::http::StatusCode;
+use axum::middleware::{Next, from_fn};
+use axum::response::IntoResponse;
 use qledger_client::{Payment, TransactionOutcome};
 use qledger_types::{Action, Reference, Rules};
 
 use crate::fixture::{LONG_WAIT, TestNode, derive_key};
-use crate::lying_node::{replace_field, start_lying_node};
+use crate::lying_node::{build_proxy, replace_field, serve_router, start_lying_node};
 
 #[tokio::test]
 async fn bound_is_a_verified_header_from_60_seconds_before_the_creation_time() {
@@ -73,4 +78,25 @@ async fn test_bug_907_bound_before_the_history_fails_only_its_own_payment() {
         let is_unverified = |outcome| matches!(outcome, TransactionOutcome::Unknown { reason } if reason.contains("archive node and try"));
         assert_eq!(Vec::from_iter(outcomes.iter().cloned().map(is_unverified)), [true, false], "{outcomes:?}");
     }
+}
+
+#[tokio::test]
+async fn test_bug_953_pruned_creation_time_fails_no_other_payment_while_a_node_is_down() {
+    let node = TestNode::with_rules(Rules { max_lifetime_ms: 16_000, ..Rules::default() });
+    node.finalize_empty_blocks(100).await;
+    let refuse_early_times = |request: Request, next: Next| async move {
+        if request.uri().query().is_some_and(|query| query.starts_with("time_ms=3500")) {
+            let error = r#"{"error": {"code": "history_unavailable", "message": "pruned"}}"#;
+            return (StatusCode::GONE, error).into_response();
+        }
+        next.run(request).await
+    };
+    let pruned_api =
+        serve_router(build_proxy(&node.serve_api().await, |_, _| {}).layer(from_fn(refuse_early_times))).await;
+    let failed_api = serve_router(Router::new().fallback(async || StatusCode::BAD_GATEWAY)).await;
+    let client = node.build_client(&[&pruned_api, &failed_api], Duration::from_secs(10));
+    let mut payments = [63_500, 155_999]
+        .map(|time_ms| Payment { created_at_ms: Some(time_ms), ..Payment::new(1, Reference::ZERO, Action::Cancel) });
+    client.resolve_creation_times(&mut payments).await.unwrap();
+    assert_eq!(payments.map(|payment| payment.unused_through), [Some(0), Some(95)]);
 }
