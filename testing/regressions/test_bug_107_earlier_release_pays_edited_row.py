@@ -20,8 +20,8 @@ def upgrade_rules(cluster):
     cluster.wait_for_blocks(0, 3)
 
 
-def derive_row_reference(sender, recipient, amount, generation):
-    data = struct.pack("<I10sIIQII", 10, b"payroll-01", sender, recipient, amount, 0, generation)
+def derive_row_reference(sender, recipient, amount, generation, occurrence=0):
+    data = struct.pack("<I10sIIQII", 10, b"payroll-01", sender, recipient, amount, occurrence, generation)
     return compute_hash(0x31, data)[:16].hex()
 
 
@@ -112,3 +112,21 @@ def test_bug_107_edit_of_the_sender_is_refused_in_a_batch_of_rule_version_3():
         add_row_as_earlier_release(cluster, 2, 6, 700)
         assert pay_rows(cluster, "b", [*FIRST_ROWS, (3, 6, 750)]) == 3
         assert pay_rows(cluster, "b", [*FIRST_ROWS, (2, 6, 700), (3, 6, 750)]) == 0
+
+
+@pytest.mark.parametrize("search", ["sender", "blocks", "recipient"])
+def test_bug_107_unrecorded_row_is_found_if_only_a_later_equal_row_has_settled(search):
+    sender = 1 if search == "sender" else 2
+    with Cluster("--rule-version=2", interval_ms=100) as cluster:
+        cluster.start_network()
+        if search == "recipient":
+            cluster.record_change("upgrade --max-lifetime-ms=10000")
+            cluster.wait_for_blocks(0, 110)
+        assert pay_rows(cluster, "b", FIRST_ROWS) == 0
+        for occurrence, flags, status in (0, "--deadline=2020-01-01T00:00:00Z", 1), (1, "", 0):
+            reference = derive_row_reference(sender, 6, 700, 0, occurrence)
+            line = f"transfer --from={sender} --to=6 --amount=700 --reference={reference} {flags}"
+            cluster.run_command(line, expected_status=status)
+        balance = cluster.get_balance(6)
+        assert pay_rows(cluster, "b", [*FIRST_ROWS, (1, 6, 750)]) == 3
+        assert cluster.get_balance(6) == balance

@@ -15,6 +15,9 @@ use crate::output::print_progress;
 
 /// Each takes several round trips, also for an empty statement.
 pub const MAX_CONCURRENT_SEARCHES: usize = 32;
+/// A statement omits rejections, so these two limit the hashes for each transfer, to 256.
+const MAX_SKIPPED_OCCURRENCES: u32 = 16;
+const MAX_GENERATIONS_OF_LATER_OCCURRENCE: u32 = 8;
 const BLOCKS_PER_PROGRESS_LINE: Height = 4096;
 
 /// Earlier releases refuse a genesis of rule version 3. After an upgrade, nodes refuse them only by their request
@@ -70,10 +73,16 @@ impl Sender {
         Ok(())
     }
 
-    fn is_row_reference(&self, row: RowId, reference: Reference, max_generation: u32) -> bool {
-        let orders = Order { row, generation: 0, unused_through: None }.list_generations();
-        let mut orders = orders.take_while(|order| order.generation <= max_generation);
-        orders.any(|order| order.derive_reference(&self.batch_id) == reference)
+    /// Whether `reference` is that of `row`, or of a later equal row, which can settle although `row` has not.
+    /// `unpaid_count` is at least the number of rejections and cancels of these rows.
+    fn is_row_reference(&self, row: RowId, reference: Reference, unpaid_count: u32) -> bool {
+        (0..=unpaid_count.min(MAX_SKIPPED_OCCURRENCES)).any(|skipped_count| {
+            let row = RowId { occurrence: row.occurrence + skipped_count, ..row };
+            let limit = if skipped_count == 0 { MAX_GENERATIONS } else { MAX_GENERATIONS_OF_LATER_OCCURRENCE };
+            let orders = Order { row, generation: 0, unused_through: None }.list_generations();
+            let mut orders = orders.take(limit.min(unpaid_count - skipped_count + 1) as usize);
+            orders.any(|order| order.derive_reference(&self.batch_id) == reference)
+        })
     }
 
     /// A paid row of this batch whose sender neither the file nor the journal has. An unpaid, added row may be its edit,
@@ -141,7 +150,7 @@ impl Sender {
     ) -> Result<Vec<RowId>> {
         let describe_failure = || format!("cannot search blocks {} to {last_height} for rows", after_height + 1);
         let mut blocks = self.client.stream_blocks(after_height + 1..=last_height);
-        // Each generation follows a rejection or cancel of its sender, so most transfers need one hash instead of 128.
+        // Each generation follows a rejection or cancel of its sender, so most transfers need one hash instead of 256.
         let (mut unpaid_counts, mut rows) = (HashMap::<AccountId, u32>::new(), BTreeMap::new());
         while let Some((header, receipts)) = blocks.try_next().await.with_context(describe_failure)? {
             for receipt in receipts.iter().filter(|receipt| !known_senders.contains(&receipt.from.get())) {
