@@ -29,5 +29,7 @@ With the default lifetime, 15,000 transfers/s in bulks of 16, and `retain_height
 | 40M accounts, 1853e05 | 581 | 872 | 888 | 894 | Not recorded |
 
 In the second run the executors had 3,079 to 3,390 MiB at minute 38. The largest had 3,110 MiB at minute 20, and its growth was not traced.
+In a run of 65 minutes on 6347618 with 4M accounts, the largest executor had 1,173 MiB at minute 20, 1,344 at minute 40 and 1,357 at the end.
+The nodes had 363 to 486 MiB from minute 10, and 424 to 462 at the end.
 
 **Cost** (measured, three alternating runs each, by the method of docs/performance.md). CPU per transfer was 5.1% above 04284e4's median before this fix (64.3, 67.2, 64.1 µs against 60.7, 63.7, 61.2), and 4.7% after it.
