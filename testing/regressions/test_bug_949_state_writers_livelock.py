@@ -11,6 +11,7 @@ from cluster import Cluster
 from process_faults import build_slow_sync_environment
 
 PROCESS_COUNT, TRANSITION_COUNT, SYNC_DELAY_MS, TIMEOUT_S = 8, 4, 50, 30
+LONG_SYNC_DELAY_S = 1
 SDK_PROGRAM = f"""
 import sys
 from qledger import Client, read_genesis
@@ -28,16 +29,34 @@ def cluster():
         yield cluster
 
 
+def add_sdk_path(environment):
+    return environment | {"PYTHONPATH": os.path.dirname(qledger.__path__[0])}
+
+
+def build_command(cluster, caller):
+    if caller == "command":
+        return [cluster.program, "balance", "1", f"--timeout={TIMEOUT_S}"]
+    return [sys.executable, "-c", SDK_PROGRAM, cluster.get_url(0)]
+
+
 @pytest.mark.parametrize("caller", ["command", "sdk"])
 def test_bug_949_concurrent_processes_store_the_head_on_a_slow_disk(cluster, caller):
     (signal_path := cluster.directory / "slow").touch()
     environment = cluster.build_environment([0], machine=caller)
     environment |= build_slow_sync_environment(signal_path, SYNC_DELAY_MS)
-    environment["PYTHONPATH"] = os.path.dirname(qledger.__path__[0])
-    command = {
-        "command": [cluster.program, "balance", "1", f"--timeout={TIMEOUT_S}"],
-        "sdk": [sys.executable, "-c", SDK_PROGRAM, cluster.get_url(0)],
-    }[caller]
+    command, environment = build_command(cluster, caller), add_sdk_path(environment)
     processes = [subprocess.Popen(command, cwd=cluster.directory, env=environment) for _ in range(PROCESS_COUNT)]
     assert [process.wait() for process in processes] == [0] * PROCESS_COUNT
     assert len(list(cluster.directory.glob(f"state-{caller}/**/transition-*.json"))) == TRANSITION_COUNT
+
+
+@pytest.mark.parametrize("caller", ["command", "sdk"])
+def test_bug_959_no_sync_separates_the_renames_of_transitions(cluster, caller):
+    """Another writer can interrupt a write from its first rename to its last, so that time must not grow."""
+    (signal_path := cluster.directory / "slow").touch()
+    environment = cluster.build_environment([0], machine=f"{caller}-959")
+    environment |= build_slow_sync_environment(signal_path, 1000 * LONG_SYNC_DELAY_S)
+    subprocess.run(build_command(cluster, caller), cwd=cluster.directory, env=add_sdk_path(environment), check=True)
+    paths = list(cluster.directory.glob(f"state-{caller}-959/**/transition-*.json"))
+    rename_times = [path.stat().st_ctime for path in paths]
+    assert len(paths) == TRANSITION_COUNT and max(rename_times) - min(rename_times) < 2 * LONG_SYNC_DELAY_S

@@ -58,7 +58,7 @@ def replace_file(path: Path, data: bytes, is_durable: bool = True) -> None:
 
 
 def replace_files_if(directory: Path, files: Mapping[str, bytes], is_unchanged: Callable[[], bool]) -> bool:
-    """Replace `files` durably and in order, unless another writer intervenes. Return whether all were replaced.
+    """Replace `files` durably, the last one after the others. Return False if another writer intervenes.
 
     Each writer deletes the others' temporary files before it calls `is_unchanged`. So a writer that was suspended
     after that call cannot rename its files over later ones, and none waits for another (K2).
@@ -74,12 +74,14 @@ def replace_files_if(directory: Path, files: Mapping[str, bytes], is_unchanged: 
             other_path.unlink(missing_ok=True)
         if not is_unchanged():
             return False
-        for name, path in paths.items():
+        for index, (name, path) in enumerate(paths.items()):
             try:
                 path.replace(directory / name)
             except FileNotFoundError:
                 return False
-            sync_directory(directory)
+            # The earlier files share one sync, which shortens the time in which another writer can intervene.
+            if index + 2 >= len(paths):
+                sync_directory(directory)
         return True
     finally:
         for path in paths.values():
