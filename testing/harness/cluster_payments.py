@@ -1,11 +1,13 @@
 """Runs `qledger pay` on a `Cluster`."""
 
 import csv
+import struct
 import subprocess
 from collections.abc import Mapping, Sequence
 from typing import Any
 
 from cluster import Cluster, finish_command
+from qledger.commitments import compute_hash
 
 Rows = Sequence[tuple[int, int, int]]
 
@@ -23,6 +25,17 @@ def start_pay(cluster: Cluster, machine: str, rows: Rows, flags: str = "", **opt
 def pay_rows(cluster: Cluster, machine: str, rows: Rows, flags: str = "", **options: Any) -> int:
     """Return the exit status."""
     return finish_command(start_pay(cluster, machine, rows, flags, **options)).returncode
+
+
+def derive_row_reference(sender: int, recipient: int, amount: int, generation: int, occurrence: int = 0) -> str:
+    data = struct.pack("<I10sIIQII", 10, b"payroll-01", sender, recipient, amount, occurrence, generation)
+    return compute_hash(0x31, data)[:16].hex()
+
+
+def add_row_as_earlier_release(cluster: Cluster, sender: int, recipient: int, amount: int, generation: int = 0) -> None:
+    """04284e4 sent only the row (K22), and recorded no version."""
+    reference = derive_row_reference(sender, recipient, amount, generation)
+    cluster.run_command(f"transfer --from={sender} --to={recipient} --amount={amount} --reference={reference}")
 
 
 def pay_invoices(

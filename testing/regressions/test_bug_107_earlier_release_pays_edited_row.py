@@ -1,14 +1,12 @@
 """A row that one machine has added and paid must not be paid again as an edit, if either runs an earlier release."""
 
 import json
-import struct
 
 import pytest
 
 from cluster import Cluster, send_request
 from cluster_operations import get_earlier_program
-from cluster_payments import pay_rows
-from qledger.commitments import compute_hash
+from cluster_payments import add_row_as_earlier_release, derive_row_reference, pay_rows
 from regression import check_regression, mark_known_bug
 
 FIRST_ROWS = [(1, 5, 10)]
@@ -18,17 +16,6 @@ KNOWN_BUG = mark_known_bug(107)
 def upgrade_rules(cluster):
     cluster.record_change("upgrade")
     cluster.wait_for_blocks(0, 3)
-
-
-def derive_row_reference(sender, recipient, amount, generation, occurrence=0):
-    data = struct.pack("<I10sIIQII", 10, b"payroll-01", sender, recipient, amount, occurrence, generation)
-    return compute_hash(0x31, data)[:16].hex()
-
-
-def add_row_as_earlier_release(cluster, sender, recipient, amount, generation=0):
-    """04284e4 sent only the row (K22), and recorded no version."""
-    reference = derive_row_reference(sender, recipient, amount, generation)
-    cluster.run_command(f"transfer --from={sender} --to={recipient} --amount={amount} --reference={reference}")
 
 
 @pytest.mark.extended("needs d329190 and 04284e4")
@@ -130,3 +117,16 @@ def test_bug_107_unrecorded_row_is_found_if_only_a_later_equal_row_has_settled(s
         balance = cluster.get_balance(6)
         assert pay_rows(cluster, "b", [*FIRST_ROWS, (1, 6, 750)]) == 3
         assert cluster.get_balance(6) == balance
+
+
+def test_bug_107_later_reduction_of_the_lifetime_does_not_shorten_the_scan():
+    with Cluster("--rule-version=2", interval_ms=100) as cluster:
+        cluster.start_network()
+        assert pay_rows(cluster, "b", FIRST_ROWS) == 0
+        upgrade_rules(cluster)
+        cluster.wait_for_blocks(0, 110)
+        add_row_as_earlier_release(cluster, 2, 6, 700)
+        cluster.record_change("membership propose rules --max-lifetime-ms=10000")
+        cluster.wait_for_blocks(0, 3)
+        assert pay_rows(cluster, "b", [*FIRST_ROWS, (3, 7, 700)]) == 3
+        assert pay_rows(cluster, "b", [*FIRST_ROWS, (2, 6, 700), (3, 7, 700)]) == 0

@@ -1,4 +1,6 @@
 //! Finds rows that an earlier release paid from a version of the file that the ledger does not record (K23).
+//!
+//! Consensus does not repeat these searches, so each passes the read barrier first.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
@@ -39,7 +41,7 @@ impl Sender {
             Some(marker) => marker.height,
             None => self.get_bound().await?.unwrap_or(0),
         };
-        let last_height = self.client.get_verified_height();
+        let last_height = self.client.get_linearizable_height().await?;
         let mut row = self.find_unknown_row(after_height, last_height).await?;
         if row.is_none() && allows_earlier_releases(&self.client.get_window()?) {
             row = self.find_row_of_other_sender(registration, after_height, adds_rows).await?;
@@ -57,11 +59,15 @@ impl Sender {
     /// senders of a file.
     pub async fn check_unmarked_senders(&self) -> Result<()> {
         let window = self.client.get_window()?;
-        let after_height = self.get_bound().await?.unwrap_or(0).max(window.upgrade_height);
-        if after_height >= window.height || !allows_earlier_releases(&window) {
+        if !allows_earlier_releases(&window) {
             return Ok(());
         }
-        let row = self.find_unknown_row(after_height, window.height).await;
+        let after_height = self.get_bound().await?.unwrap_or(0).max(window.upgrade_height);
+        let last_height = self.client.get_linearizable_height().await?;
+        if after_height >= last_height {
+            return Ok(());
+        }
+        let row = self.find_unknown_row(after_height, last_height).await;
         let row = row.context("cannot verify that no earlier release has used this batch id; give its --created-at")?;
         if let Some(RowId { from, to, amount, .. }) = row {
             bail!(
@@ -112,7 +118,7 @@ impl Sender {
         // A row that was signed under rule version 2 can settle for one more lifetime.
         let scan_end = match window.rule_version {
             ..3 => window.height,
-            _ => window.height.min(window.last_unprotected_height + Height::from(window.max_lifetime)),
+            _ => window.height.min(window.last_unprotected_height + Height::from(window.longest_lifetime)),
         };
         let scanned_rows = self.scan_paid_rows(after_height.max(window.upgrade_height), scan_end, &senders).await?;
         if let Some(row) = self.find_row_of_batch(registration, scanned_rows).await? {

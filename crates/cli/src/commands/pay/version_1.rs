@@ -56,6 +56,10 @@ impl Sender {
         if bound >= upgrade_height {
             return Ok(());
         }
+        // A node that is behind may lack the last blocks that can execute such a transfer.
+        if self.client.get_verified_height() < upgrade_height + MAX_LIFETIME {
+            self.client.get_linearizable_height().await?;
+        }
         let last_height = self.client.get_verified_height().min(upgrade_height + MAX_LIFETIME);
         let journaled_ids: HashSet<_> = (self.journal.lock().get_attempts().iter())
             .filter_map(|attempt| Some(attempt.get_transaction()?.body.compute_id(&self.client.get_chain_id())))
