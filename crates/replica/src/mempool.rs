@@ -208,6 +208,11 @@ impl Mempool {
 
     pub fn store_own_batch(&mut self, context: &Context, outbox: &mut Outbox, batch: Option<Arc<Batch>>) {
         self.set_clock(context);
+        let Some(batch) = batch else {
+            // C27: the node may stop, or leave the mesh, before its key signs again.
+            let payload = self.sealer.record_signing_failure(context);
+            return payload.iter().for_each(|payload| self.forwarder.add_intake(context, payload));
+        };
         if let Some(transaction_count) = self.sealer.store_batch(context, outbox, &mut self.lanes, batch) {
             self.repair = None;
             self.load.record_transactions(context.now.monotonic_ms, transaction_count.into());

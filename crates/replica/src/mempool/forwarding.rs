@@ -170,7 +170,7 @@ impl Forwarder {
         self.intake_load.record_transactions(now_ms, intake.len() as u64);
         let mut remaining = &intake[..];
         // An observer has no lane, so it forwards also during its shutdown.
-        let must_seal = sealer.is_stopping && context.validator.is_some();
+        let must_seal = sealer.is_stopping && context.validator.is_some() && !sealer.has_signing_failure(context);
         while !remaining.is_empty()
             && !must_seal
             && let Some((lane, credit)) = self.select_lane(view, sealer)

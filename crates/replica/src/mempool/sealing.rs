@@ -49,6 +49,8 @@ pub(super) struct Sealer {
     last_seal_ms: u64,
     /// The earliest time of the next seal after a failed one.
     retry_ms: u64,
+    /// Until this time after a failed signature, the lane takes only what no other lane does.
+    signing_failure_end_ms: u64,
     next_announcement_ms: u64,
     /// The lane's finalized sequence number when `next_announcement_ms` was set.
     finalized_sequence: u64,
@@ -58,6 +60,18 @@ impl Sealer {
     /// Whether the lane refuses forwards and seals all intake at once.
     pub fn is_closing(&self) -> bool {
         self.is_stopping || self.has_pending_key_change
+    }
+
+    pub fn has_signing_failure(&self, context: &Context) -> bool {
+        context.now.monotonic_ms < self.signing_failure_end_ms
+    }
+
+    /// The remote signer or the token is unavailable. Returns the transactions of the batch that it did not sign.
+    pub fn record_signing_failure(&mut self, context: &Context) -> Option<Arc<Records<Transaction>>> {
+        self.is_signing = false;
+        self.retry_ms = context.now.monotonic_ms.saturating_add(MAX_SEAL_INTERVAL_MS);
+        self.signing_failure_end_ms = self.retry_ms;
+        self.unsigned_payload.take()
     }
 
     pub fn count_queued(&self) -> u64 {
@@ -107,7 +121,11 @@ impl Sealer {
         let quota = build_bandwidth_quota(view.pacing.bandwidth_rate);
         let credit = self.bandwidth_bucket.compute_credit(quota, view.context.now.monotonic_ms);
         let is_disk_slow = view.context.now.monotonic_ms < self.slow_disk_end_ms;
-        if self.is_caught_up && !is_disk_slow && self.is_open(view, 0) { credit } else { 0 }
+        if self.is_caught_up && !is_disk_slow && !self.has_signing_failure(view.context) && self.is_open(view, 0) {
+            credit
+        } else {
+            0
+        }
     }
 
     /// Queues `transactions`, and charges them to the lane's bandwidth.
@@ -172,14 +190,9 @@ impl Sealer {
         context: &Context,
         outbox: &mut Outbox,
         lanes: &mut Lanes,
-        batch: Option<Arc<Batch>>,
+        batch: Arc<Batch>,
     ) -> Option<u32> {
         self.is_signing = false;
-        let Some(batch) = batch else {
-            // The remote signer or the token is unavailable.
-            self.retry_ms = context.now.monotonic_ms.saturating_add(MAX_SEAL_INTERVAL_MS);
-            return None;
-        };
         let header = batch.get_header().content;
         // A block may have orphaned the parent, or replaced the key, since the request.
         if context.validator != Some(header.lane) || lanes.get_lane(header.lane)?.get_head() != header.get_parent_tip()

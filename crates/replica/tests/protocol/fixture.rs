@@ -155,6 +155,8 @@ pub struct Fixture {
     pub peer_ids: Vec<ValidatorId>,
     /// While set, a block is not durable until the test delivers its `Event::Committed`.
     pub is_commit_deferred: bool,
+    /// While set, every batch signature fails.
+    pub is_key_unavailable: bool,
     /// While set, it collects the signer's responses from the first precommit on, for the test to deliver.
     pub deferred_responses: Option<Vec<Event>>,
     effects: Vec<Effect>,
@@ -197,6 +199,7 @@ impl Fixture {
             now,
             peer_ids: peer_ids.clone(),
             is_commit_deferred: false,
+            is_key_unavailable: false,
             deferred_responses: None,
             effects: Vec::new(),
             verifier,
@@ -230,6 +233,7 @@ impl Fixture {
                 events.push(event);
                 None
             }
+            Effect::SealBatch(_) if self.is_key_unavailable => Some(Event::BatchSealed(None)),
             Effect::SealBatch(request) => Some(request.seal_batch(&CHAIN_ID, &derive_validator_key(request.lane))),
             Effect::StartExecutor { executor, .. } => Some(Event::ExecutorReady(executor)),
             Effect::Execute { executor, request, with_outputs } => {

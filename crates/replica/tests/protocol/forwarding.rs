@@ -256,6 +256,27 @@ fn stopping_validator_refuses_forwards_and_sends_its_intake() {
     assert_eq!(fixture.replica.count_unsent_transactions(), 0);
 }
 
+#[test]
+fn test_bug_962_validator_forwards_the_transactions_that_its_key_cannot_sign() {
+    for is_stopping in [true, false] {
+        let mut fixture = boot_entry_node(VALIDATOR_COUNT);
+        fixture.is_key_unavailable = true;
+        if is_stopping {
+            fixture.deliver_event(Event::Stopping);
+            fixture.deliver_event(Event::Intake(build_transactions(10)));
+        } else {
+            fixture.deliver_message(1, Message::Forward(build_transactions(10)));
+        }
+        fixture.advance_time(10);
+        let routed = take_routed(&mut fixture);
+        assert!(matches!((routed.sealed_count, &routed.forwards[..]), (0, [(_, 10)])), "{is_stopping}: {routed:?}");
+        // The receiver misses its deadline, and the own lane takes them back.
+        fixture.is_key_unavailable = false;
+        (0..4).for_each(|_| fixture.advance_time(500));
+        assert_eq!(take_routed(&mut fixture), Routed { sealed_count: 10, forwards: Vec::new() });
+    }
+}
+
 /// Otherwise a crash would lose a batch that peers hold, and the next one would fork the lane.
 #[test]
 fn own_batch_is_sent_only_after_its_sync() {
