@@ -21,7 +21,7 @@ def start_without_cross_checks(cluster: Cluster, names: list[str]) -> None:
 
 
 def get_live_margin(cluster: Cluster, options: str = "") -> int:
-    return json.loads(cluster.run_command(f"quorum analyze --json {options}"))["live_margin"]
+    return int(json.loads(cluster.run_command(f"quorum analyze --json {options}"))["live_margin"])
 
 
 def test_bug_945_margin_excludes_unusable_cross_checks():

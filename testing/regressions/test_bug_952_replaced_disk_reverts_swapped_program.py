@@ -3,7 +3,8 @@
 import shutil
 import subprocess
 
-from cluster import Cluster, find_program
+from cluster import Cluster
+from devnet_process import find_program
 from polling import poll_until, wait_for_value
 from regression import check_regression, mark_known_bug
 
