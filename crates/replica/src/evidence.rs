@@ -5,6 +5,7 @@ mod rejoins;
 
 use std::collections::BTreeMap;
 
+use qledger_quorum::verify_declaration;
 use qledger_registry::{MAX_OPERATION_BYTES, apply_operation, is_delayed, is_excused};
 use qledger_types::{
     Declaration, Evidence, Height, ImplementationSet, MAX_BLOCK_OPERATIONS, Membership, Message, Operation, Rejoin,
@@ -213,7 +214,16 @@ impl EvidencePool {
         self.admit_operation(context, outbox, operation);
     }
 
-    pub fn publish_operation(&mut self, context: &Context, outbox: &mut Outbox, operation: Operation) {
+    /// An operator's repetition makes a pending change the latest again, which a peer's must not.
+    pub fn submit_operation(&mut self, context: &Context, outbox: &mut Outbox, operation: Operation) {
+        let key = OperationKey::from_operation(&operation, &self.operations);
+        if key.is_change() && self.check_operation(context, &operation).is_ok() {
+            self.operations.remove(&key);
+        }
+        self.publish_operation(context, outbox, operation);
+    }
+
+    fn publish_operation(&mut self, context: &Context, outbox: &mut Outbox, operation: Operation) {
         if self.admit_operation(context, outbox, operation.clone()) {
             if let Operation::Evidence(evidence) = &operation {
                 outbox.push_report(Report::EvidenceFound(evidence.clone()));
@@ -236,9 +246,12 @@ impl EvidencePool {
         !is_pending && validator.is_some_and(|validator| validator.declaration_sequence < declaration.sequence)
     }
 
-    /// Keeps the verified declaration of a vote for the next block that this node proposes.
+    /// Keeps the declaration of a vote for the next block that this node proposes. A block may have replaced its
+    /// operator key since the vote was verified, or since the signer was asked for the own one.
     pub fn record_declaration(&mut self, context: &Context, declaration: Signed<Declaration>) {
-        if self.is_new_declaration(context, &declaration) {
+        if self.is_new_declaration(context, &declaration)
+            && verify_declaration(context.get_membership(), &*context.verifier, &declaration).is_ok()
+        {
             let key = OperationKey::Declaration(declaration.validator);
             self.operations.insert(key, Operation::Declaration(declaration));
         }

@@ -268,7 +268,7 @@ impl Replica {
                 self.execution.replace_program(outbox, implementation);
             }
             Event::Swap(declaration) => self.route_declaration(declaration, true),
-            Event::SubmitOperation(operation) => self.evidence.publish_operation(context, outbox, operation),
+            Event::SubmitOperation(operation) => self.evidence.submit_operation(context, outbox, operation),
             Event::Rejoin(rejoin) => self.recovery.permit_rejoin(context, rejoin),
         }
     }

@@ -3,8 +3,9 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
+use qledger_quorum::verify_declaration;
 use qledger_signer::{Output, Refusal, Request, Response, Status};
-use qledger_types::{CertifiedHeader, Declaration, Membership, PublicKey, RoundCertificate};
+use qledger_types::{CertifiedHeader, Declaration, Membership, PublicKey, RoundCertificate, Signed};
 
 use crate::context::Context;
 use crate::outbox::Outbox;
@@ -41,7 +42,9 @@ pub(crate) struct SignerClient {
     /// The key's latest failure, until it signs again.
     key_failure: Option<String>,
     /// The latest swap that the signer is known to have synced.
-    pub stored_declaration: Option<Declaration>,
+    stored_declaration: Option<Signed<Declaration>>,
+    /// Whether it is invalid at the tip, as after the replacement of the operator key.
+    is_stored_declaration_revoked: bool,
 }
 
 impl SignerClient {
@@ -56,6 +59,7 @@ impl SignerClient {
             wait_start_ms: None,
             key_failure: None,
             stored_declaration: None,
+            is_stored_declaration_revoked: false,
         };
         client.start_signer(context, outbox);
         client
@@ -72,6 +76,23 @@ impl SignerClient {
 
     pub fn get_status(&self) -> Option<&Status> {
         self.status.as_ref()
+    }
+
+    /// Returns whether `declaration` differs from the one that was known.
+    pub fn set_stored_declaration(&mut self, context: &Context, declaration: Option<Signed<Declaration>>) -> bool {
+        let previous = std::mem::replace(&mut self.stored_declaration, declaration);
+        self.verify_stored_declaration(context);
+        previous != self.stored_declaration
+    }
+
+    pub fn verify_stored_declaration(&mut self, context: &Context) {
+        self.is_stored_declaration_revoked = (self.stored_declaration.as_ref())
+            .is_some_and(|stored| verify_declaration(context.get_membership(), &*context.verifier, stored).is_err());
+    }
+
+    /// The unrecorded swap with which a standby would vote.
+    pub fn get_valid_declaration(&self) -> Option<Declaration> {
+        self.stored_declaration.as_ref().filter(|_| !self.is_stored_declaration_revoked).map(|stored| stored.content)
     }
 
     pub fn has_key_failure(&self) -> bool {

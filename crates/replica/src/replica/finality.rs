@@ -99,6 +99,7 @@ impl Replica {
         self.context.validator = membership.find_by_key(&self.context.public_key);
         self.context.peers.set_membership(&membership);
         self.execution.verify_own_declaration(&self.context);
+        self.signer.verify_stored_declaration(&self.context);
         if self.execution.is_swap_revoked(&self.context) {
             self.outbox.push_report(crate::Report::SwapRevoked);
         }

@@ -1,7 +1,7 @@
 //! Routes the signer's responses, and moves the signer to the current slot.
 
 use qledger_signer::{Output, Request, Response};
-use qledger_types::{Choice, Phase, Signed, SignerRecord, Vote};
+use qledger_types::{Choice, Declaration, Phase, Signed, SignerRecord, Vote};
 
 use super::Replica;
 use crate::signing::Purpose;
@@ -33,7 +33,7 @@ impl Replica {
                 self.recovery.send_answer(context, outbox, peer, statement);
             }
             Some((Purpose::Declaration, _)) if !self.signer.is_pending(Purpose::Declaration) => {
-                self.signer.stored_declaration = self.execution.get_own_declaration(context).map(|own| own.content);
+                self.signer.set_stored_declaration(context, self.execution.get_own_declaration(context).cloned());
             }
             Some((_, Output::Done | Output::Statement(_))) | None => {}
         }
@@ -46,11 +46,15 @@ impl Replica {
             let request = Request::ForgetAbandonedVotes { fork_height };
             self.signer.send_request(&mut self.outbox, Purpose::Recovery, request);
         }
-        self.signer.stored_declaration = record.declaration.as_ref().map(|stored| stored.content);
+        // SW7. An invalid signature does not show that the record is older: this node may lack the block with its key.
+        let has_changed = self.signer.set_stored_declaration(&self.context, record.declaration.clone());
+        let is_older = |stored: &Signed<Declaration>, own: &Signed<Declaration>| {
+            stored.sequence < own.sequence || (!has_changed && stored != own)
+        };
         let own = self.execution.get_own_declaration(&self.context).cloned();
         match (own, record.declaration.clone()) {
             // The signer has not received the latest swap.
-            (Some(own), stored) if stored.as_ref().is_none_or(|stored| stored.sequence < own.sequence) => {
+            (Some(own), stored) if stored.as_ref().is_none_or(|stored| is_older(stored, &own)) => {
                 self.signer.send_request(&mut self.outbox, Purpose::Declaration, Request::StoreDeclaration(own));
             }
             (own, Some(stored)) => {

@@ -34,7 +34,7 @@ impl Replica {
             return Some(declaration);
         }
         let recorded_sequence = context.get_membership().get_active(declaration.validator)?.declaration_sequence;
-        signer.stored_declaration.filter(|stored| stored.sequence > recorded_sequence)
+        signer.get_valid_declaration().filter(|stored| stored.sequence > recorded_sequence)
     }
 
     /// Only a declaration that `is_local`, rather than from a peer, may take two hops.

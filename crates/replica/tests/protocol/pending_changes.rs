@@ -208,3 +208,81 @@ fn test_bug_927_swap_does_not_overwrite_a_signing_record_that_is_still_unread() 
     let Ok(Output::Record(record)) = response.result else { panic!("expected the signing record") };
     assert_eq!((record.declaration, fixture.get_status().implementation), (Some(sign_first_swap(3)), Some(3)));
 }
+
+#[test]
+fn test_bug_957_resubmitted_change_is_proposed_instead_of_a_waiting_one_also_after_a_restart() {
+    let mut fixture = Fixture::boot_validator(1, Options::default());
+    for change in [approve_upgrade(), approve_stake_increase(), approve_upgrade()] {
+        fixture.deliver_event(Event::SubmitOperation(change));
+    }
+    let operations = take_stored_operations(&mut fixture).pop().unwrap();
+    let restarted = Fixture::boot_validator(1, Options { operations, ..Options::default() });
+    for mut fixture in [fixture, restarted] {
+        fixture.deliver_event(Event::PeerDisconnected(get_validator_key(3)));
+        fixture.deliver_message(2, Message::Operation(approve_stake_increase()));
+        assert_eq!(list_proposed_operations(&mut fixture), [approve_upgrade()]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue 957")]
+fn test_bug_957_change_that_is_resubmitted_at_a_peer_is_proposed() {
+    let [mut peer, mut fixture] = [2, 1].map(|id| Fixture::boot_validator(id, Options::default()));
+    fixture.deliver_event(Event::PeerDisconnected(get_validator_key(3)));
+    for change in [approve_upgrade(), approve_stake_increase(), approve_upgrade()] {
+        peer.deliver_event(Event::SubmitOperation(change));
+    }
+    let messages = peer.take_effects(|effect| match effect {
+        Effect::Broadcast(message @ Message::Operation(_)) => Some(message),
+        _ => None,
+    });
+    assert_eq!(messages.len(), 3);
+    messages.into_iter().for_each(|message| fixture.deliver_message(2, message));
+    assert_eq!(list_proposed_operations(&mut fixture), [approve_upgrade()], "known issue 957");
+}
+
+fn sign_swap_of_validator_3(operator: u16) -> Signed<Declaration> {
+    Declaration { validator: 3, implementation: 2, sequence: 1 }.sign(&CHAIN_ID, &derive_operator_key(operator))
+}
+
+/// Validator 3, whose signer has stored a swap.
+fn boot_swapped_validator() -> Fixture {
+    let mut fixture = Fixture::boot_validator(3, Options::default());
+    fixture.complete_recovery();
+    fixture.deliver_event(Event::Swap(sign_swap_of_validator_3(3)));
+    assert_eq!(fixture.get_status().declarations.len(), 1);
+    fixture
+}
+
+fn record_replacement(fixture: &mut Fixture) {
+    let operations = vec![approve_replacement(derive_operator_key(77).get_public_key())];
+    fixture.fetch_block(build_block(&fixture.tip, 0, fixture.now.unix_ms, Body { operations, ..Body::default() }));
+    assert_eq!(fixture.get_status().finalized_height, 1);
+}
+
+#[test]
+fn test_bug_956_void_declaration_neither_confirms_nor_replaces_its_repetition_with_the_new_key() {
+    let (mut fixture, repetition) = (boot_swapped_validator(), sign_swap_of_validator_3(77));
+    record_replacement(&mut fixture);
+    fixture.deferred_responses = Some(vec![Event::Tick]);
+    fixture.deliver_event(Event::SignerReset);
+    fixture.deliver_event(Event::Swap(repetition.clone()));
+    assert_eq!(fixture.get_status().declarations, []);
+    fixture.deferred_responses.take().unwrap().into_iter().for_each(|event| fixture.deliver_event(event));
+    assert_eq!(fixture.get_status().declarations, [repetition.content]);
+    assert_eq!(fixture.record.declaration, Some(repetition));
+}
+
+#[test]
+fn test_bug_966_late_own_vote_does_not_make_a_void_declaration_pending() {
+    let mut fixture = boot_swapped_validator();
+    let round = (3..).find(|round| qledger_registry::select_proposer(&fixture.tip.registry, 1, *round) == 2).unwrap();
+    fixture.enter_round(round);
+    fixture.take_votes();
+    fixture.deferred_responses = Some(vec![Event::Tick]);
+    fixture.deliver_proposal(&build_block(&fixture.tip, round, fixture.now.unix_ms, Body::default()));
+    record_replacement(&mut fixture);
+    fixture.deferred_responses.take().unwrap().into_iter().for_each(|event| fixture.deliver_event(event));
+    assert!(fixture.take_votes().iter().any(|vote| vote.height == 1 && vote.declaration.is_some()));
+    assert_eq!(fixture.get_status().declarations, []);
+}

@@ -27,6 +27,7 @@ pub type SwapView = (Arc<Membership>, Vec<Declaration>, Vec<SwapState>);
 pub struct SwapConflict {
     /// Each swapped validator, with the name of its former implementation.
     former: Vec<(ValidatorId, String)>,
+    confirmed: Vec<Declaration>,
 }
 
 /// Repeats the quorum check until a block has recorded `targets`. `before` and `unavailable` are those of the first check.
@@ -34,6 +35,7 @@ pub async fn check_for_conflict(
     before: &Membership,
     unavailable: &BTreeSet<ValidatorId>,
     targets: &Targets,
+    confirmed: Vec<Declaration>,
     fetch_view: impl AsyncFn() -> Result<SwapView>,
 ) -> Result<()> {
     let has_target = |membership: &Membership, id: &ValidatorId| {
@@ -57,7 +59,7 @@ pub async fn check_for_conflict(
     }
     let moved = before.list_active().filter(|(id, _)| targets.contains_key(id) && !has_target(before, id));
     let former = moved.map(|(id, entry)| (id, before.implementations[usize::from(entry.implementation)].clone()));
-    Err(SwapConflict { former: former.collect() }.into())
+    Err(SwapConflict { former: former.collect(), confirmed }.into())
 }
 
 /// Like any swap, this needs the operator key, and refuses a contradicted implementation.
@@ -65,6 +67,7 @@ pub fn revert_swaps(mut arguments: Arguments, conflict: &SwapConflict) -> Result
     print_progress!("warning: {conflict}. Swapping back");
     (arguments.from, arguments.program, arguments.declaration) = (None, None, None);
     (arguments.allow_no_quorum, arguments.allow_contradicted) = (true, false);
+    arguments.confirmed_swaps.clone_from(&conflict.confirmed);
     let mut remaining = Vec::new();
     for (id, name) in &conflict.former {
         (arguments.validators, arguments.to) = (vec![*id], Some(name.clone()));

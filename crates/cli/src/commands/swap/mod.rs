@@ -79,6 +79,9 @@ pub struct Arguments {
     network: NetworkArguments,
     #[arg(skip)]
     opened_key: OnceLock<Arc<dyn SigningKey>>,
+    /// The swaps that this command reverts. The node that answers may not have received them yet.
+    #[arg(skip)]
+    confirmed_swaps: Vec<Declaration>,
 }
 
 impl Arguments {
@@ -189,7 +192,8 @@ fn swap_through_sockets(arguments: &Arguments) -> Result<ExitCode> {
                 let status = nodes[0].admin.get_status()?;
                 Ok((status.membership.into(), status.declarations, status.swap_states))
             };
-            run_async(check_for_conflict(&model.build_membership(), &unavailable, &targets, fetch_view))?;
+            // Each swapped node lists its own swap, so the revert needs no copy.
+            run_async(check_for_conflict(&model.build_membership(), &unavailable, &targets, Vec::new(), fetch_view))?;
         }
         return report_swaps(accepted.len(), nodes.len() + unreachable_count);
     }

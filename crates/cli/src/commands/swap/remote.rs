@@ -9,7 +9,7 @@ use futures_util::stream::FuturesUnordered;
 use qledger_client::{Client, RawClient};
 use qledger_quorum::{VoterModel, verify_declaration};
 use qledger_schema::HaltReport;
-use qledger_types::{ChainVerifier, Declaration, Signable, Signed};
+use qledger_types::{ChainVerifier, Declaration, Membership, Signable, Signed};
 
 use super::availability::Availability;
 use super::conflict::check_for_conflict;
@@ -35,7 +35,8 @@ pub async fn swap_through_api(arguments: &Arguments) -> Result<ExitCode> {
     let urls = arguments.network.list_urls()?;
     let nodes = urls.iter().map(|url| RawClient::new(url, &options)).collect::<Result<Vec<_>, _>>()?;
     // In this order, a swap that is recorded between the two requests is in both answers.
-    let (report, recorded) = (fetch_halt_report(&client, &nodes).await?, client.get_recent_membership().await?);
+    let (mut report, recorded) = (fetch_halt_report(&client, &nodes).await?, client.get_recent_membership().await?);
+    add_confirmed_swaps(&mut report.declarations, &recorded, &arguments.confirmed_swaps);
     presigned.iter().try_for_each(|signed| verify_declaration(&recorded, &ChainVerifier(chain_id), signed))?;
     let states = &report.swap_states;
     let model = VoterModel::new(&recorded, &report.declarations, states);
@@ -81,14 +82,16 @@ pub async fn swap_through_api(arguments: &Arguments) -> Result<ExitCode> {
         }
         None => presigned.clone().context("--declaration is required"),
     });
-    let unconfirmed = send_until_confirmed(&client, &nodes, declarations.collect::<Result<_>>()?).await;
+    let declarations = declarations.collect::<Result<Vec<_>>>()?;
+    let sent = Vec::from_iter(declarations.iter().map(|declaration| declaration.content));
+    let unconfirmed = send_until_confirmed(&client, &nodes, declarations).await;
     if unconfirmed.is_empty() {
         if let Some(unavailable) = unavailable {
             let fetch_view = async || {
                 let report = fetch_halt_report(&client, &nodes).await?;
                 Ok((client.get_recent_membership().await?, report.declarations, report.swap_states))
             };
-            check_for_conflict(&current, &unavailable, &targets, fetch_view).await?;
+            check_for_conflict(&current, &unavailable, &targets, sent, fetch_view).await?;
         }
         return report_swaps(targets.len(), targets.len());
     }
@@ -99,6 +102,17 @@ pub async fn swap_through_api(arguments: &Arguments) -> Result<ExitCode> {
         targets.len() - unconfirmed.len()
     );
     Ok(UNKNOWN_OUTCOME_STATUS.into())
+}
+
+/// Skips a swap whose sequence a recorded or pending one has reached.
+fn add_confirmed_swaps(pending: &mut Vec<Declaration>, recorded: &Membership, confirmed: &[Declaration]) {
+    for swap in confirmed.iter().filter(|swap| recorded.get_active(swap.validator).is_some()) {
+        let next = build_next_declaration(recorded, pending, swap.validator, swap.implementation);
+        if next.is_ok_and(|next| next.sequence <= swap.sequence) {
+            pending.retain(|other| other.validator != swap.validator);
+            pending.push(*swap);
+        }
+    }
 }
 
 fn has_availability(report: &HaltReport) -> bool {
