@@ -3,12 +3,9 @@
 use qledger_quorum::{Voter, evaluate_quorum};
 use qledger_registry::preview_change;
 use qledger_signer::State;
-use qledger_types::{
-    Declaration, ImplementationSet, Membership, Operation, PublicKey, ReadyNode, Validator, ValidatorId,
-};
+use qledger_types::{ImplementationSet, Membership, Operation, PublicKey, ReadyNode, Validator, ValidatorId};
 
 use crate::Replica;
-use crate::context::Context;
 
 pub(crate) const SILENT_HEIGHT_COUNT: u64 = 10;
 const READINESS_INTERVAL_HEIGHTS: u64 = 4;
@@ -177,16 +174,16 @@ pub(crate) fn list_silent_validators(replica: &Replica) -> Vec<ValidatorId> {
     context.get_membership().list_active().map(|(id, _)| id).filter(is_silent).collect()
 }
 
-/// Whether `operation` is a change that takes the quorum from this proposer and the connected validators that can vote.
-/// It is false if they have none now, so that no false claim of a fault delays a change that keeps the quorums.
-pub(crate) fn is_halting_change(
-    context: &Context,
-    own_swap: Option<Declaration>,
-    own_unusable: ImplementationSet,
-    operation: &Operation,
-) -> bool {
+/// Whether `operation` is a change that takes the quorum from this proposer and the connected validators that can vote,
+/// or from those without one or all of the validators that are not ready. A set that has no quorum now is ignored, so
+/// that no false claim of a fault delays a change that keeps the quorums.
+pub(crate) fn is_halting_change(replica: &Replica, operation: &Operation) -> bool {
+    let Replica { context, execution, .. } = replica;
     let Operation::Change(approved) = operation else { return false };
     let current = context.get_membership();
+    let Ok(next) = preview_change(current, context.get_height(), &approved.change.action) else { return false };
+    let own_swap = execution.get_vote_declaration(context).map(|declaration| declaration.content);
+    let own_unusable = execution.list_unusable(context);
     let find_voter = |(id, validator): (ValidatorId, &Validator)| match context.peers.get_peer(&validator.key) {
         _ if context.validator == Some(id) => Some(Voter::assume_declared(id, own_swap)),
         // A joiner is connected only to the nodes that list it.
@@ -198,12 +195,16 @@ pub(crate) fn is_halting_change(
         _ if *key == context.public_key => own_unusable,
         peer => peer.and_then(|peer| peer.swap_state).map(|state| state.unusable).unwrap_or_default(),
     };
-    let has_quorum = |membership: &Membership| {
-        let voters = membership.list_active().filter_map(|(id, validator)| {
+    let has_quorum = |membership: &Membership, excluded: &[ValidatorId]| {
+        let voters = membership.list_active().filter(|(id, _)| !excluded.contains(id)).filter_map(|(id, validator)| {
             Some(find_voter((id, validator))?.exclude_cross_checks(membership, list_unusable(&validator.key)))
         });
         evaluate_quorum(membership, voters).is_quorum()
     };
-    has_quorum(current)
-        && preview_change(current, context.get_height(), &approved.change.action).is_ok_and(|next| !has_quorum(&next))
+    let ready_nodes = list_ready_nodes(replica, &list_silent_validators(replica));
+    let unready = current.list_active().filter(|(_, entry)| ready_nodes.iter().all(|node| node.key != entry.key));
+    let unready_ids = Vec::from_iter(unready.map(|(id, _)| id));
+    // After a restart of the others, the ready validators alone have no quorum.
+    let mut exclusions = [&[], unready_ids.as_slice()].into_iter().chain(unready_ids.chunks(1));
+    exclusions.any(|excluded| has_quorum(current, excluded) && !has_quorum(&next, excluded))
 }

@@ -8,12 +8,11 @@ use std::collections::BTreeMap;
 use qledger_quorum::verify_declaration;
 use qledger_registry::{MAX_OPERATION_BYTES, apply_operation, is_delayed, is_excused};
 use qledger_types::{
-    Declaration, Evidence, Height, ImplementationSet, MAX_BLOCK_OPERATIONS, Membership, Message, Operation, Rejoin,
-    Signed, ValidatorId, encode,
+    Declaration, Evidence, Height, MAX_BLOCK_OPERATIONS, Membership, Message, Operation, Rejoin, Signed, ValidatorId,
+    encode,
 };
 
 use self::proposal_history::ProposalHistory;
-use crate::availability::is_halting_change;
 use crate::context::Context;
 use crate::contradictions::Contradictions;
 use crate::outbox::Outbox;
@@ -288,8 +287,7 @@ impl EvidencePool {
         &self,
         context: &Context,
         contradictions: &Contradictions,
-        own_swap: Option<Declaration>,
-        own_unusable: ImplementationSet,
+        is_halting_change: impl Fn(&Operation) -> bool,
     ) -> Vec<Operation> {
         let mut candidates = Vec::from_iter(&self.operations);
         candidates.chunk_by_mut(|(left, _), (right, _)| left.is_change() && right.is_change()).for_each(<[_]>::reverse);
@@ -302,7 +300,7 @@ impl EvidencePool {
             return selected;
         }
         // Validators may have failed since its admission. The earlier changes wait too, because each would void it.
-        if selected.iter().any(|operation| is_halting_change(context, own_swap, own_unusable, operation)) {
+        if selected.iter().any(is_halting_change) {
             return self.filter_operations(context, candidates.filter(|operation| !is_change(operation)));
         }
         // SW6: a new operator key would revert a swap from a faulty executor, so that goes first if it displaces nothing.

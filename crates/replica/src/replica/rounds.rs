@@ -86,9 +86,8 @@ impl Replica {
     }
 
     fn select_operations(&self) -> Vec<qledger_types::Operation> {
-        let own_swap = self.execution.get_vote_declaration(&self.context).map(|declaration| declaration.content);
-        let own_unusable = self.execution.list_unusable(&self.context);
-        self.evidence.select_operations(&self.context, &self.contradictions, own_swap, own_unusable)
+        let is_halting = |operation: &_| crate::availability::is_halting_change(self, operation);
+        self.evidence.select_operations(&self.context, &self.contradictions, is_halting)
     }
 
     /// C7. Pending operations wait for the regular proposal, because they are checked against the finalized tip.

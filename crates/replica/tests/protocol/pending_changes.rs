@@ -4,8 +4,8 @@ use qledger_replica::{Effect, Event};
 use qledger_signer::{Output, Request};
 use qledger_types::testing::{derive_operator_key, derive_validator_key};
 use qledger_types::{
-    Approval, ApprovedChange, Body, Change, ChangeAction, Choice, Declaration, Hash, Message, Operation, PublicKey,
-    Rotation, Rules, Signable, Signed, ValidatorEntry, Vote,
+    Approval, ApprovedChange, Body, Change, ChangeAction, Choice, Declaration, Hash, LaneTip, Message, Operation,
+    PeerStatus, PublicKey, Rotation, Rules, Signable, Signed, ValidatorEntry, Vote,
 };
 
 use crate::fixture::{CHAIN_ID, Fixture, Options, build_block, build_nil_prevote, get_validator_key};
@@ -146,6 +146,38 @@ fn approve_stake_increase() -> Operation {
     approve_change(ChangeAction::SetStake { validator: 3, stake })
 }
 
+/// Validators 0, 2 and 3 announce that they can vote, and whether blocks have confirmed their clocks.
+fn announce_clocks(fixture: &mut Fixture, are_confirmed: [bool; 3]) {
+    for (sender, is_clock_confirmed) in [0, 2, 3].into_iter().zip(are_confirmed) {
+        let status = PeerStatus {
+            finalized_height: 0,
+            round: 0,
+            lane_head: LaneTip::EMPTY,
+            is_diverged: false,
+            can_vote: true,
+            is_clock_confirmed,
+            swap_state: None,
+            observer_unusable: Default::default(),
+        };
+        fixture.deliver_message(sender, Message::Status(status));
+    }
+}
+
+#[test]
+fn test_bug_955_change_waits_only_for_an_unready_validator_that_it_needs() {
+    for (are_confirmed, change, is_expected) in [
+        ([true; 3], approve_stake_increase(), true),
+        ([true, true, false], approve_stake_increase(), false),
+        ([false; 3], approve_stake_increase(), false),
+        ([false; 3], approve_upgrade(), true),
+    ] {
+        let mut fixture = Fixture::boot_validator(1, Options::default());
+        announce_clocks(&mut fixture, are_confirmed);
+        fixture.deliver_message(2, Message::Operation(change.clone()));
+        assert_eq!(list_proposed_operations(&mut fixture).contains(&change), is_expected, "{are_confirmed:?}");
+    }
+}
+
 #[test]
 fn test_bug_920_change_is_proposed_only_while_the_validator_that_it_needs_is_connected() {
     for (is_connected, pending, expected) in [
@@ -155,6 +187,7 @@ fn test_bug_920_change_is_proposed_only_while_the_validator_that_it_needs_is_con
         (false, vec![approve_stake_increase(), approve_upgrade()], vec![approve_upgrade()]),
     ] {
         let mut fixture = Fixture::boot_validator(1, Options::default());
+        announce_clocks(&mut fixture, [true; 3]);
         if !is_connected {
             fixture.deliver_event(Event::PeerDisconnected(get_validator_key(3)));
         }
