@@ -11,4 +11,4 @@ Refusing all its submissions was rejected by argument: transfers with new refere
 
 **Cost** (counted). After the upgrade, each submission of an earlier client bisects the stored transitions. Its other orders from before the upgrade need the current release too.
 
-**Limits.** As in bug 107, a proxy that adds `User-Agent` defeats it. Bug 107 has the expected-failure test. A node that has not reached the upgrade does not refuse.
+**Limits.** As in bug 107, a proxy that adds `User-Agent` defeats it. Bug 107 has the expected-failure test. For a node that has not reached the upgrade, see [bug 958](958-lagging-node-serves-earlier-pay.md).

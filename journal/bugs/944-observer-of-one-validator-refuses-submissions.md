@@ -7,14 +7,20 @@ A model tester found this regression from the fixes of bugs 856 and 891. An obse
 **Fix.** Under rule version 2, an observer's recovery (C18) replaces that barrier. It has fresh, signed statements of a supermajority, which any validator relays.
 None of them is above the height that the observer then decides, so with that block it has every block that was final at its start.
 
-**Open.** Under rule version 1, each submission with a reference needs a barrier of its own (bug 891), so such an observer still refuses it.
+Under rule version 1, each submission with a reference needs a barrier of its own (bug 891), and so do the requests of [bug 958](958-lagging-node-serves-earlier-pay.md).
+Such an observer now passes barriers with relayed statements (L7).
 
-| Option, by argument | Why it was not taken |
+| Option, by argument | Result |
 |---|---|
 | The recovery, as under version 2 | Reopens the second payment of bug 891 |
 | A listing validator runs the barrier | One Byzantine validator could make an honest observer admit a second payment |
-| Relay signed statements for each barrier | Sound, but needs new messages and costs every validator a signature per barrier. It was not built, for lack of time |
+| **Relay signed statements for each barrier** | Chosen. The recovery's messages and its limit of one relay per second suffice |
 
-**Test.** `test_bug_944_*` in `testing/regressions`. Its case for rule version 1 is an expected failure.
+A direct answer is fresh because its connection is authenticated. A relayed one needs a nonce that the relay cannot predict.
+A statement does not show that its signer recovers from an old record, so a validator withholds it from a barrier until it is active.
 
-**Cost.** Such an observer refuses submissions until one block after its recovery (not measured).
+**Test.** `test_bug_944_*` in `testing/regressions` and `crates/replica`.
+
+**Cost.** Such an observer refuses submissions until one block after its recovery (not measured). By calculation, a relayed barrier takes up to 1.25 s plus the round trips,
+and some time out if three or more observers depend on one validator. While barriers wait, each relaying validator costs every validator a signature per second.
+An observer that reaches only a minority refuses a read after 2 s instead of at once.

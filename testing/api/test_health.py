@@ -316,5 +316,5 @@ def test_observer_serves_reads_and_blames_no_validator(
         assert (report["unavailable_operators"], report["margin_stake"]) == ([], None)
         assert "network.observers_file" in unlisted_status["problem"]
         if len(listing_nodes) == 1:
-            assert "network.observers_file" in fetch_json(url, "/v1/accounts/2")["error"]["message"]
+            wait_until(lambda: fetch_json(url, "/v1/accounts/2").get("balance") == "1000000001", 40)
             assert "network.observers_file" in run_program("status", f"--node={url}").stdout

@@ -136,15 +136,19 @@ impl Context {
     pub async fn get_ledger_for_read(&self, min_height: Option<Height>) -> ApiResult<Arc<Ledger>> {
         let ledger = self.get_ready_ledger(min_height.unwrap_or(0)).await?;
         if min_height.is_none() {
-            let barrier_height = self.confirm_read_height().await?;
-            self.require_height(&ledger, barrier_height).await.map_err(|_| {
-                let height = ledger.get_height();
-                let message =
-                    format!("the node's height is {height}, and validators may have finalized {barrier_height}");
-                ApiError::new(ErrorCode::HeightNotReached, message)
-            })?;
+            self.require_barrier(&ledger).await?;
         }
         Ok(ledger)
+    }
+
+    /// Fails unless `ledger` reaches every block that any node finalized before this call.
+    pub async fn require_barrier(&self, ledger: &Ledger) -> ApiResult<()> {
+        let barrier_height = self.confirm_read_height().await?;
+        self.require_height(ledger, barrier_height).await.map_err(|_| {
+            let height = ledger.get_height();
+            let message = format!("the node's height is {height}, and validators may have finalized {barrier_height}");
+            ApiError::new(ErrorCode::HeightNotReached, message)
+        })
     }
 
     /// Under rule version 2, fails until `ledger` has every body of version 1 that settled before this node started.
@@ -164,7 +168,7 @@ impl Context {
         Ok(())
     }
 
-    /// An observer that no supermajority lists can pass no barrier, but one validator relays its recovery.
+    /// An observer's recovery proves as much as a barrier at its start.
     fn has_start_height(&self, ledger: &Ledger) -> bool {
         let bound = self.node.get_replica_status().and_then(|status| status.start_height_bound);
         bound.is_some_and(|height| ledger.get_height() >= height)

@@ -117,6 +117,7 @@ impl ReplicaSession {
             proposals,
             fork: read_fork(&node.config.data_dir)?,
             nonce: rand::random(),
+            secret: Hash(rand::random()),
         };
         tracing::info!(height = boot.tip.height, batch_count = boot.batches.len(), "starting the replica");
         let start_time = Instant::now();

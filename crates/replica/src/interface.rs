@@ -94,6 +94,8 @@ pub struct Boot {
     pub fork: Option<Arc<Fork>>,
     /// Random, so that nodes spread their requests over different peers.
     pub nonce: u64,
+    /// Random and never sent, so that no peer can predict the nonce of a relayed read barrier (L7).
+    pub secret: Hash,
 }
 
 /// Both clocks, in milliseconds. Timers use only the monotonic one.

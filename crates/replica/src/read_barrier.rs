@@ -2,19 +2,22 @@
 
 mod answers;
 mod ranking;
+mod relay;
 #[cfg(test)]
 mod tests;
 
 use std::collections::VecDeque;
 
 use qledger_quorum::is_supermajority;
-use qledger_types::{Height, Message, PublicKey, ReadMessage, ValidatorId};
+use qledger_types::{Hash, Height, Message, PublicKey, ReadMessage, RecoveryStatement, Signed, ValidatorId};
 
 use self::answers::Answers;
 use self::ranking::PeerRanking;
+pub(crate) use self::relay::is_barrier_nonce;
+use self::relay::{RelayedQueries, compute_bound};
 use crate::context::Context;
 use crate::outbox::Outbox;
-use crate::{Effect, Timer};
+use crate::{Effect, InvalidInput, Timer};
 
 /// L5: the budget of first queries, and separately that of repeated ones.
 const QUERIES_PER_SECOND: u64 = 3200;
@@ -51,7 +54,6 @@ struct Barrier {
     answers: Answers,
 }
 
-#[derive(Default)]
 pub(crate) struct ReadBarrier {
     nonce: u64,
     own_bound: Option<Height>,
@@ -60,6 +62,9 @@ pub(crate) struct ReadBarrier {
     /// Oldest first. An answer also counts for all older barriers, so they finish in this order.
     barriers: VecDeque<Barrier>,
     ranking: PeerRanking,
+    relayed_queries: RelayedQueries,
+    /// A validator relays one nonce per observer, and the recovery's has priority.
+    pub is_recovering: bool,
     next_start_ms: u64,
     next_repeat_ms: u64,
     /// The tip's height at the latest evaluation and the time of the next. `None` after a new answer.
@@ -67,8 +72,20 @@ pub(crate) struct ReadBarrier {
 }
 
 impl ReadBarrier {
-    pub fn new(nonce: u64) -> Self {
-        Self { nonce, ..Self::default() }
+    pub fn new(nonce: u64, secret: Hash) -> Self {
+        Self {
+            nonce,
+            own_bound: None,
+            has_waiting_reads: false,
+            last_sequence: 0,
+            barriers: VecDeque::new(),
+            ranking: PeerRanking::default(),
+            relayed_queries: RelayedQueries::new(nonce, secret),
+            is_recovering: false,
+            next_start_ms: 0,
+            next_repeat_ms: 0,
+            next_evaluation: None,
+        }
     }
 
     pub fn request_barrier(&mut self) {
@@ -105,6 +122,31 @@ impl ReadBarrier {
             }
             (ReadMessage::Answer { .. }, _) => {}
         }
+    }
+
+    /// L7: the signature and the nonce prove the answer, whichever peer has sent it.
+    pub fn receive_statement(
+        &mut self,
+        context: &Context,
+        statement: &Signed<RecoveryStatement>,
+    ) -> Result<(), InvalidInput> {
+        let responder = statement.responder;
+        let (Some(sequence), Some(id)) =
+            (self.relayed_queries.find_sequence(&statement.nonce), context.peers.get_validator_id(&responder))
+        else {
+            return Ok(());
+        };
+        if self.barriers.iter().any(|barrier| barrier.sequence <= sequence && !barrier.answers.has_bound(id)) {
+            if !statement.is_signed_by(&responder, &*context.verifier) {
+                return Err(InvalidInput::RecoveryStatement { responder });
+            }
+            self.record_answer(id, sequence, compute_bound(statement));
+        }
+        Ok(())
+    }
+
+    fn can_use_relay(&self, context: &Context) -> bool {
+        context.validator.is_none() && !self.is_recovering && list_connected(context).next().is_some()
     }
 
     fn record_answer(&mut self, sender: ValidatorId, sequence: u64, bound: Option<Height>) {
@@ -166,7 +208,7 @@ impl ReadBarrier {
         }
         self.next_evaluation = None;
         while let Some(mut barrier) = self.barriers.pop_front() {
-            let Some(result) = barrier.find_result(context) else {
+            let Some(result) = barrier.find_result(context, self.can_use_relay(context)) else {
                 let time_ms = self.repeat_queries(context, outbox, &mut barrier);
                 outbox.timers.set_timer(Timer::ReadBarrier, time_ms);
                 self.next_evaluation = Some((context.tip.height, time_ms));
@@ -185,6 +227,9 @@ impl ReadBarrier {
         if now_ms >= barrier.repeat_ms.max(self.next_repeat_ms) {
             let peer_ids: Vec<_> = list_connected(context).filter(|id| !barrier.answers.has_bound(*id)).collect();
             self.next_repeat_ms = self.send_queries(context, outbox, &peer_ids);
+            if self.can_use_relay(context) {
+                self.relayed_queries.send_queries(context, outbox, self.last_sequence);
+            }
             barrier.repeat_ms = now_ms.saturating_add(MAX_REPEAT_DELAY_MS);
             barrier.was_repeated = true;
         }
@@ -193,7 +238,7 @@ impl ReadBarrier {
 }
 
 impl Barrier {
-    fn find_result(&self, context: &Context) -> Option<Result<Height, ReadRefusal>> {
+    fn find_result(&self, context: &Context, can_use_relay: bool) -> Option<Result<Height, ReadRefusal>> {
         let (membership, height) = (context.get_membership(), context.tip.height);
         let age_ms = context.now.monotonic_ms.saturating_sub(self.start_ms);
         // L3.
@@ -205,7 +250,7 @@ impl Barrier {
         let mut reached: Vec<_> = self.answers.list_responders().collect();
         reached.extend(list_connected(context).filter(|id| !has_timed_out && !self.answers.has_answer(*id)));
         let (reached_stake, total_stake) = (membership.sum_validator_stakes(reached), membership.sum_stake());
-        if !is_supermajority(reached_stake, total_stake) {
+        if !is_supermajority(reached_stake, total_stake) && (has_timed_out || !can_use_relay) {
             return Some(Err(ReadRefusal::CutOff { height, reached_stake, total_stake }));
         }
         has_timed_out.then_some(Err(ReadRefusal::Undecided { height }))

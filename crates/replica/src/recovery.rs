@@ -18,6 +18,7 @@ use self::idle_rounds::IdleRounds;
 use self::relay::QueryRelay;
 use crate::context::Context;
 use crate::outbox::Outbox;
+use crate::read_barrier::is_barrier_nonce;
 use crate::{InvalidInput, Report, Timer};
 
 const QUERY_INTERVAL_MS: u64 = 500;
@@ -188,6 +189,10 @@ impl Recovery {
         peer: PublicKey,
         statement: Signed<RecoveryStatement>,
     ) {
+        // L2: a statement does not show that its signer recovers, possibly from an old record.
+        if is_barrier_nonce(&statement.nonce) && self.status.is_none_or(|status| status.state != State::Active) {
+            return;
+        }
         if context.peers.get_validator_id(&peer).is_some() {
             self.own_statements.insert(peer, statement.clone());
         }

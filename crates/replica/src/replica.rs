@@ -97,7 +97,7 @@ impl Replica {
             block_sync: BlockSync::default(),
             evidence: EvidencePool::new(&context, boot.operations),
             fork_detector: ForkDetector::new(&context, boot.fork),
-            read_barrier: ReadBarrier::new(boot.nonce),
+            read_barrier: ReadBarrier::new(boot.nonce, boot.secret),
             contradictions: Contradictions::default(),
             diagnoses: Diagnoses::default(),
             upgrades: Upgrades::default(),
@@ -324,6 +324,7 @@ impl Replica {
             self.context.peers.list_observers().for_each(|observer| self.outbox.send_message(observer, status.clone()));
         }
         let bound = self.signer.get_status().and_then(|status| status.precommit_height);
+        self.read_barrier.is_recovering = self.recovery.build_query(&self.context).is_some();
         self.read_barrier.advance_barriers(&self.context, &mut self.outbox, bound);
     }
 

@@ -42,6 +42,7 @@ impl Fixture {
             proposals: Vec::new(),
             fork: None,
             nonce: 0,
+            secret: Hash::ZERO,
         };
         let (mut replica, owner) = (Replica::new(boot, now).0, derive_validator_key(lane).get_public_key());
         replica.step(now, Event::PeerConnected(owner));

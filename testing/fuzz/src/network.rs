@@ -88,6 +88,7 @@ impl Network {
                 proposals: Vec::new(),
                 fork: None,
                 nonce: 0,
+                secret: Hash::ZERO,
             };
             let record = SignerRecord { is_complete: true, ..SignerRecord::default() };
             let key = Arc::new(KEYS[index].clone());

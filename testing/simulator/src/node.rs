@@ -187,6 +187,7 @@ impl World {
             proposals: [&disk.current_proposals[..], &disk.lost_proposals].concat(),
             fork: None,
             nonce: self.rng.u64(..),
+            secret: Hash::ZERO,
             tip,
         };
         let (replica, effects) = Replica::new(boot, self.read_clocks(node));

@@ -71,8 +71,8 @@ impl Assessment {
         let total_stake = self.membership.sum_stake();
         (self.is_observer && !is_supermajority(self.reachable_stake, total_stake)).then(|| {
             format!(
-                "the observer reaches validators with {} of the stake, so it answers only reads with min_height. Other \
-                 reads need validators with over 2/3 of the stake to list its key in network.observers_file",
+                "the observer reaches validators with {} of the stake, so reads without min_height need a relay and are \
+                 slow, until validators with over 2/3 of the stake list its key in network.observers_file",
                 format_share(self.reachable_stake, total_stake)
             )
         })

@@ -14,7 +14,7 @@ use utoipa::IntoParams;
 
 use super::build_history_error;
 use super::payment_view::{build_receipt_view, read_view};
-use super::row_markers::{is_earlier_client, refuse_after_upgrade, refuse_row_markers};
+use super::row_markers::{is_earlier_client, refuse_after_upgrade, refuse_row_markers, require_current_rules};
 use crate::context::Context;
 use crate::error::{ApiError, ApiResult};
 use crate::extract::{Path, Query, ReadQuery, read_body};
@@ -102,6 +102,9 @@ pub async fn find_payments(
     caller.member.charge_transactions(keys.len())?;
     let payments: Vec<_> = keys.iter().map(|key| PaymentId { from: key.from, reference: key.reference }).collect();
     let ledger = context.get_ledger_for_read(query.min_height).await?;
+    if is_earlier_client(&headers) && query.min_height.is_some() {
+        require_current_rules(&context, &ledger).await?;
+    }
     let read = move |ledger: &Ledger| {
         let statuses = read_payments(ledger, &payments, false)?;
         if is_earlier_client(&headers) {

@@ -12,6 +12,7 @@ use qledger_storage::{Ledger, Outcome};
 use qledger_types::{Height, Transaction, TransactionKind};
 
 use super::build_history_error;
+use crate::context::Context;
 use crate::error::{ApiError, ApiResult};
 
 /// A receipt lacks `deadline_ms`, so each block with a cancel is read whole.
@@ -26,6 +27,14 @@ pub fn is_earlier_client(headers: &HeaderMap) -> bool {
 pub fn is_upgraded(ledger: &Ledger) -> bool {
     let has_earlier_genesis = ledger.get_genesis().rules.as_ref().is_none_or(|rules| rules.version < 3);
     has_earlier_genesis && ledger.get_head().tip.registry.membership.get_rule_version() >= 3
+}
+
+/// Fails unless `ledger` has every upgrade to rule version 3 that was final before this call.
+pub async fn require_current_rules(context: &Context, ledger: &Ledger) -> ApiResult<()> {
+    if ledger.get_head().tip.registry.membership.get_rule_version() < 3 {
+        context.require_barrier(ledger).await?;
+    }
+    Ok(())
 }
 
 /// The last block before rule version 3, or a later one if a transition is damaged. Reads the disk.

@@ -21,7 +21,7 @@ use zerocopy::FromBytes;
 
 use super::payment_view::read_view;
 use super::result_proofs::prove_results;
-use super::row_markers::{is_earlier_client, is_upgraded, refuse_journaled_orders};
+use super::row_markers::{is_earlier_client, is_upgraded, refuse_journaled_orders, require_current_rules};
 use super::{BinaryList, build_history_error};
 use crate::admission::{Lookup, Verdict, admit_transactions, check_new_key};
 use crate::context::Context;
@@ -97,7 +97,12 @@ async fn run_submission(
     caller.member.charge_transactions(count)?;
     let ledger = context.get_ready_ledger(query.min_height).await?;
     let wait = Wait::reserve_transactions(context, &caller.member, query.wait_ms, count)?;
-    let transactions = if is_earlier_client(request_headers) && is_upgraded(&ledger) {
+    let may_have_rows = is_earlier_client(request_headers)
+        && transactions.as_ref().iter().any(|transaction| transaction.body.is_unique());
+    if may_have_rows {
+        require_current_rules(context, &ledger).await?;
+    }
+    let transactions = if may_have_rows && is_upgraded(&ledger) {
         let ledger = Arc::clone(&ledger);
         let check_orders = move || refuse_journaled_orders(&ledger, transactions.as_ref()).map(|()| transactions);
         context.history_workers.run_blocking(check_orders).await?

@@ -1,10 +1,11 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use qledger_types::testing::DEFAULT_STAKES;
+use qledger_types::Signable;
+use qledger_types::testing::{DEFAULT_STAKES, derive_validator_key};
 
 use super::*;
-use crate::test_context::{build_context, collect_effects};
+use crate::test_context::{CHAIN_ID, build_context, collect_effects};
 
 const NONCE: u64 = 9;
 const OBSERVER: ValidatorId = 1000;
@@ -21,19 +22,21 @@ struct Fixture {
     start_times_ms: Vec<u64>,
     results: Vec<(u64, Result<Height, ReadRefusal>)>,
     query_counts: Vec<u64>,
+    relayed_nonce: Option<Hash>,
 }
 
 impl Fixture {
     fn new(stakes: &[(u8, u64)], own_id: ValidatorId) -> Self {
         Self {
             context: build_context(stakes, own_id),
-            component: ReadBarrier::new(NONCE),
+            component: ReadBarrier::new(NONCE, Hash::ZERO),
             round_trips_ms: vec![2; stakes.len()],
             bounds: vec![NO_PRECOMMIT; stakes.len()],
             deliveries: BTreeMap::new(),
             start_times_ms: Vec::new(),
             results: Vec::new(),
             query_counts: vec![0; stakes.len()],
+            relayed_nonce: None,
         }
     }
 
@@ -63,6 +66,7 @@ impl Fixture {
                     self.deliveries.entry(now_ms + self.round_trips_ms[id]).or_default().push((peer, answer));
                     self.query_counts[id] += 1;
                 }
+                Effect::Send { message: Message::RecoveryQuery { nonce }, .. } => self.relayed_nonce = Some(nonce),
                 effect => panic!("unexpected {effect:?}"),
             }
         }
@@ -210,4 +214,73 @@ fn continuous_reads_among_320_validators_stay_within_the_query_budget() {
     assert!(fixture.query_counts.iter().sum::<u64>() <= 10 * QUERIES_PER_SECOND + 320);
     let far_query_count: u64 = fixture.query_counts[80..160].iter().sum();
     assert!(far_query_count <= fixture.results.len() as u64, "{far_query_count} queries to the farthest region");
+}
+
+/// Starts a barrier at an observer that reaches only validator 0. Returns the nonce that it asks to relay.
+fn start_relayed_barrier(fixture: &mut Fixture) -> Hash {
+    for id in 1..4 {
+        let key = fixture.context.get_key(id);
+        fixture.context.peers.disconnect_peer(&key);
+    }
+    fixture.relayed_nonce = None;
+    fixture.component.request_barrier();
+    fixture.advance_time(2 * MAX_REPEAT_DELAY_MS);
+    fixture.relayed_nonce.unwrap()
+}
+
+fn sign_statement(id: ValidatorId, nonce: Hash, change: fn(&mut RecoveryStatement)) -> Signed<RecoveryStatement> {
+    let key = derive_validator_key(id);
+    let mut statement = RecoveryStatement {
+        nonce,
+        responder: key.get_public_key(),
+        height: 1,
+        round: 0,
+        lock_round: None,
+        is_abstaining: false,
+    };
+    change(&mut statement);
+    statement.sign(&CHAIN_ID, &key)
+}
+
+/// Relays a statement of every validator, and returns the result of the open barrier.
+fn relay_statements(
+    fixture: &mut Fixture,
+    nonce: Hash,
+    change: fn(&mut RecoveryStatement),
+) -> Result<Height, ReadRefusal> {
+    for id in 0..4 {
+        fixture.component.receive_statement(&fixture.context, &sign_statement(id, nonce, change)).unwrap();
+    }
+    fixture.advance_time(READ_TIMEOUT_MS);
+    fixture.results.pop().unwrap().1
+}
+
+#[test]
+fn test_bug_944_relayed_statements_confirm_only_without_a_precommit_above_the_tip() {
+    let mut fixture = Fixture::new(&DEFAULT_STAKES, OBSERVER);
+    let mut run_barrier = |change| {
+        let nonce = start_relayed_barrier(&mut fixture);
+        relay_statements(&mut fixture, nonce, change)
+    };
+    assert_eq!(run_barrier(|_| {}), Ok(0));
+    assert_eq!(run_barrier(|statement| statement.lock_round = Some(0)), UNDECIDED);
+    assert_eq!(run_barrier(|statement| statement.height = 2), UNDECIDED);
+    assert_eq!(run_barrier(|statement| statement.is_abstaining = true), UNDECIDED);
+}
+
+#[test]
+fn test_bug_944_relay_cannot_replay_predict_or_forge_statements() {
+    let mut fixture = Fixture::new(&DEFAULT_STAKES, OBSERVER);
+    let first_nonce = start_relayed_barrier(&mut fixture);
+    let signature = sign_statement(0, first_nonce, |_| {}).signature;
+    let forged = Signed { signature, ..sign_statement(1, first_nonce, |_| {}) };
+    assert!(fixture.component.receive_statement(&fixture.context, &forged).is_err());
+    assert_eq!(relay_statements(&mut fixture, first_nonce, |_| {}), Ok(0));
+    // The nonce of the first barrier, with the sequence number of the third.
+    let mut predicted_nonce = first_nonce;
+    predicted_nonce.0[8] = 3;
+    for nonce in [first_nonce, predicted_nonce] {
+        start_relayed_barrier(&mut fixture);
+        assert!(matches!(relay_statements(&mut fixture, nonce, |_| {}), Err(ReadRefusal::CutOff { .. })));
+    }
 }

@@ -1,4 +1,4 @@
-//! Passes an observer's recovery query to the validators that do not list it, and their statements back (C18).
+//! Passes an observer's recovery query to the validators that do not list it, and their statements back (C18, L7).
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -16,6 +16,8 @@ struct Query {
     nonce: Hash,
     received_ms: u64,
     relayed_ms: Option<u64>,
+    /// Each read barrier has another nonce, which may arrive before the statements for this one.
+    relayed_nonce: Hash,
     /// Each validator answers once per relay, or it could exhaust this node's budget at the observer.
     responders: BTreeSet<PublicKey>,
 }
@@ -37,6 +39,7 @@ impl QueryRelay {
             nonce,
             received_ms: now_ms,
             relayed_ms: None,
+            relayed_nonce: nonce,
             responders: BTreeSet::new(),
         });
         (query.nonce, query.received_ms) = (nonce, now_ms);
@@ -45,6 +48,7 @@ impl QueryRelay {
             && let Some(query) = self.queries.values_mut().min_by_key(|query| query.relayed_ms)
         {
             (query.relayed_ms, self.next_relay_ms) = (Some(now_ms), now_ms.saturating_add(RELAY_INTERVAL_MS));
+            query.relayed_nonce = query.nonce;
             query.responders.clear();
             outbox.broadcast_message(Message::RecoveryQuery { nonce: query.nonce });
         }
@@ -59,7 +63,7 @@ impl QueryRelay {
         statement: &Signed<RecoveryStatement>,
     ) {
         for (observer, query) in &mut self.queries {
-            if (query.nonce, peer) == (statement.nonce, statement.responder)
+            if (query.relayed_nonce, peer) == (statement.nonce, statement.responder)
                 && query.responders.insert(peer)
                 && statement.is_signed_by(&peer, &*context.verifier)
             {

@@ -87,3 +87,16 @@ fn repeated_query_of_an_observer_is_relayed_once_per_interval_and_responder() {
     });
     assert_eq!(answer_counts, [1, 0, 0]);
 }
+
+#[test]
+fn test_bug_944_only_an_active_signer_answers_a_relayed_barrier() {
+    let (context, mut outbox, mut recovery) = start_recovery();
+    let nonce = Hash(*b"QLREADNC........................");
+    for (state, expected_count) in [(State::Recovering, 0), (State::Abstaining, 0), (State::Active, 1)] {
+        recovery.set_status(&context, &mut outbox, Some(build_signer_status(state)));
+        let statement = sign_statement(3, nonce, 0);
+        let effects =
+            collect_effects(&context, |outbox| recovery.send_answer(&context, outbox, context.get_key(0), statement));
+        assert_eq!(effects.len(), expected_count);
+    }
+}

@@ -282,6 +282,7 @@ impl Replica {
             self.record_claim(peer, statement.height.saturating_sub(1), statement.round, statement.lock_round);
         }
         latest_vote.into_iter().for_each(|vote| self.observe_own_vote(vote));
+        self.read_barrier.receive_statement(&self.context, &statement)?;
         self.recovery.receive_statement(&self.context, &mut self.outbox, peer, statement)
     }
 

@@ -181,6 +181,7 @@ impl Fixture {
             proposals,
             fork: None,
             nonce: 0,
+            secret: Hash::ZERO,
         };
         record.parent.get_or_insert_with(|| build_signer_parent(&tip));
         record.membership_epoch = tip.registry.membership.epoch;
