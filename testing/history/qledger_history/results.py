@@ -117,8 +117,11 @@ class ResultChecker:
         self._prefixes = prefixes
         self._is_resolved = np.zeros(len(prefixes), bool)
         self._backlog_bounds: dict[tuple[int, int], int] = {}
+        self._answers: list[Answer] = []
+        self._applied_heights: dict[tuple[int, int], range] = {}
 
     def check_answers(self, answers: list[Answer]) -> None:
+        self._answers = answers
         batches = [answer for answer in answers if answer.exchange.split_path() == ["transactions", "batch"]]
         for start in range(0, len(batches), ANSWERS_PER_CHUNK):
             self._check_batches(batches[start : start + ANSWERS_PER_CHUNK])
@@ -268,6 +271,21 @@ class ResultChecker:
             or self._count_possible_backlog(first_height, exchange.end_us) >= MIN_FULL_BACKLOG_COUNT
         )
 
+    def _list_applied_heights(self, exchange: Exchange) -> range:
+        """The heights that the node advanced through before `exchange`, since it last lost its disk."""
+        key = (exchange.node, exchange.start_us)
+        if key not in self._applied_heights:
+            losses = (event for event in self._history.list_events("lose_disk") if event.value == exchange.node)
+            loss_us = max((event.time_us for event in losses if event.time_us < exchange.end_us), default=0)
+            heights = [
+                height
+                for earlier, height in self._answers
+                if earlier.node == exchange.node and loss_us < earlier.start_us and earlier.end_us < exchange.start_us
+            ]
+            is_known = heights and self._history.has_fault_log
+            self._applied_heights[key] = range(min(heights) + 1, max(heights) + 1) if is_known else range(0)
+        return self._applied_heights[key]
+
     def _check_refusal(self, answer: Answer, index: int, reason: int) -> None:
         signed, executed_height = self._get_transaction(index), self._executions.height[index]
         body = Body.decode(signed[:112])
@@ -289,7 +307,10 @@ class ResultChecker:
                 and self._may_lack_capacity(answer, first_height, body),
                 Refusal.OPENING_BUDGET: body.kind in (Kind.OPEN_ACCOUNT, Kind.OPEN_MEMBER_ACCOUNT),
                 Refusal.RULE_VERSION: settings is None if body.is_unique else is_upgraded and any(body.reference),
-                Refusal.HISTORY_INCOMPLETE: body.is_unique and self._history.may_lack_history(answer.exchange),
+                Refusal.HISTORY_INCOMPLETE: reason == Refusal.HISTORY_INCOMPLETE
+                and body.is_unique
+                and self._history.may_lack_history(answer.exchange)
+                and int(executed_height) not in self._list_applied_heights(answer.exchange),
             }
             is_justified = conditions.get(reason, False) and not 0 < executed_height <= first_height
         if not is_justified:

@@ -464,11 +464,30 @@ def test_json_history_incomplete_needs_a_unique_body_and_a_lost_disk(
         for result in np.frombuffer(exchange.body, RESULT, count=1, offset=LIST_HEADER.size)
         if result["outcome"] == Outcome.SETTLED and decode_first_body(history, exchange).is_unique == is_unique
     )
-    history.events.insert(0, Event("lose_disk", fields.pop("lost_disk_node", 0), 0))
+    history.events.insert(0, Event("lose_disk", fields.pop("lost_disk_node", 0), batch.start_us))
     sent, body = [[int(expand_ranges(batch.sent or [])[0]), 1]], b'{"error": {"code": "history_incomplete"}}'
     refusal = replace(Exchange(0, "/v1/transactions", batch.start_us, batch.end_us, 503, body, sent), **fields)
     refusal.target = refusal.target.format(executed_height=result["height"])
     history.exchanges.append(refusal)
+    assert set(check_history(history, 2).violation_counts) == expected_checks
+
+
+@pytest.mark.parametrize(("is_disk_lost_since", "expected_checks"), [(False, {"refusal"}), (True, set())])
+def test_history_incomplete_is_invalid_for_a_body_whose_block_the_node_has_applied(
+    directory: Path, is_disk_lost_since: bool, expected_checks: set[str]
+) -> None:
+    history = load_history(directory)
+    batch = next(
+        exchange
+        for exchange in list_exchanges(history, "transactions/batch")
+        for result in np.frombuffer(exchange.body, RESULT, count=1, offset=LIST_HEADER.size)
+        if result["outcome"] == Outcome.SETTLED and decode_first_body(history, exchange).is_unique
+    )
+    history.events.insert(0, Event("lose_disk", batch.node, batch.end_us if is_disk_lost_since else 0))
+    sent, body = [[int(expand_ranges(batch.sent or [])[0]), 1]], b'{"error": {"code": "history_incomplete"}}'
+    history.exchanges.append(
+        Exchange(batch.node, "/v1/transactions", batch.end_us + 1, batch.end_us + 2, 503, body, sent)
+    )
     assert set(check_history(history, 2).violation_counts) == expected_checks
 
 
