@@ -229,11 +229,7 @@ impl RawClient {
     /// Looks up at most [`qledger_schema::MAX_PAYMENT_LOOKUPS`] payments. The statuses are in the order of `ids`.
     pub async fn find_payments(&self, ids: &[PaymentId]) -> Result<Vec<PaymentStatus>, ClientError> {
         let keys = Vec::from_iter(ids.iter().map(|&PaymentId { from, reference }| PaymentKey { from, reference }));
-        // A node takes a lookup with the default `Accept` header for one of an earlier release (K23).
-        let request = self
-            .build_request(Method::POST, "/v1/payments/lookup")
-            .header(reqwest::header::ACCEPT, "application/json")
-            .json(&keys);
+        let request = self.build_request(Method::POST, "/v1/payments/lookup").json(&keys);
         let PaymentList { payments } = self.read_json(request, Duration::ZERO).await?;
         let answered_ids = payments.iter().map(|&PaymentStatus { from, reference, .. }| PaymentId { from, reference });
         if !answered_ids.eq(ids.iter().copied()) {
@@ -323,7 +319,11 @@ impl RawClient {
     }
 
     pub(crate) fn build_request(&self, method: Method, path: &str) -> RequestBuilder {
-        let mut request = self.http.request(method, format!("{}{path}", self.url));
+        // A node takes a request with the default `Accept` header for one of an earlier release (K23).
+        let mut request = self
+            .http
+            .request(method, format!("{}{path}", self.url))
+            .header(reqwest::header::ACCEPT, "application/json, */*");
         if self.min_height > 0 || self.is_local {
             request = request.query(&[("min_height", self.min_height)]);
         }

@@ -44,6 +44,8 @@ pub fn build_http_client(options: &ConnectionOptions, urls: &[String]) -> Result
     let mut builder = reqwest::Client::builder()
         .connect_timeout(options.connect_timeout)
         .timeout(REQUEST_TIMEOUT)
+        // Without it, nodes take the recorder for a client of an earlier release (K23).
+        .user_agent("qledger-chaos")
         .pool_idle_timeout(POOL_IDLE_TIMEOUT)
         .redirect(reqwest::redirect::Policy::none())
         .no_proxy();
