@@ -15,7 +15,9 @@ A model tester found it. The fork itself exceeds P1: 93% of the stake was restor
 | Wait for the store during an outage | An outage would prevent every state sync, and could halt the chain |
 | **Ask the store, for at most 10 s** | Chosen |
 
-**Open.** If the other branch's blocks are in no store that the node reaches, and its peers have pruned them, a fork and a long downtime look the same. That case is an expected failure.
+**Without a store.** Block times increase along a chain, so a higher state that is not newer than the stored block also proves a fork (added with bug 963). That fixes the reported case without a store.
+
+**Open.** If the other branch is longer and newer, its blocks are in no store that the node reaches, and its peers have pruned them, a fork and a long downtime look the same. That case is an expected failure.
 
 **Cost.** A state sync lists one segment, and reads each writer's pack of that height (counted). It waits up to 10 s in an outage.
 

@@ -269,6 +269,10 @@ async fn fetch_snapshot(
         verifier: Arc::new(ChainVerifier(node.chain_id)),
         transitions,
         local_height: ledger.map(|ledger| ledger.get_height()),
+        branch_filter: qledger_sync::BranchFilter {
+            resolved_fork_height: node.config.replica.resolved_fork_height,
+            state_time_ms: ledger.map_or(0, |ledger| ledger.get_head().tip.time_ms),
+        },
         download_directory: node.directory.get_download_directory(),
         settings: qledger_sync::SyncSettings::default(),
     };

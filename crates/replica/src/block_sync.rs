@@ -271,6 +271,8 @@ impl BlockSync {
         for (key, peer) in claimants.filter(|(key, _)| requests.is_none_or(|requests| !requests.contains_key(key))) {
             let validator = context.peers.get_validator_id(key);
             if (peer.finalized_height >= height || validator.is_some_and(is_signer))
+                // F7: such an observer may be on the abandoned branch.
+                && (validator.is_some() || peer.finalized_height > context.settings.resolved_fork_height)
                 && (may_ask_stalled || !self.stalled.contains(key))
                 && outbox
                     .timers

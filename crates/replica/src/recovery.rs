@@ -5,13 +5,13 @@
 mod idle_rounds;
 mod relay;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use qledger_quorum::is_supermajority;
 use qledger_signer::{RecoveryProof, Request, State, Status, is_recovery_ready, requires_permit};
 use qledger_types::{
-    Hash, Height, Membership, Message, Phase, PublicKey, RecoveryAnswer, RecoveryStatement, Rejoin, Round, Signed,
-    SignerRecord, ValidBlock, Vote,
+    ChainMessage, Hash, Height, Membership, Message, Phase, PublicKey, RecoveryAnswer, RecoveryStatement, Rejoin,
+    Round, Signed, SignerRecord, ValidBlock, ValidatorId, Vote,
 };
 
 use self::idle_rounds::IdleRounds;
@@ -55,6 +55,10 @@ pub(crate) struct Recovery {
     observer_wait_end_ms: Option<u64>,
     /// The Unix time of the replica's first step.
     start_unix_ms: Option<u64>,
+    /// A tip's height, and the validators that announced it as their head while it was this node's.
+    tip_holders: (Height, BTreeSet<ValidatorId>),
+    /// Whether a supermajority has had this node's tip as its head. Every later tip descends from that one.
+    has_kept_tip: bool,
     /// The position of the latest vote of the own key that was passed to the signer.
     observed_position: Option<(Height, Round, Phase)>,
     /// The statements signed for validators since `status` last changed, so that a repeated query costs no signature.
@@ -98,7 +102,22 @@ impl Recovery {
         // The time excludes older blocks from a second restored node.
         let is_extended = self.get_caught_up_height(context).is_some_and(|height| tip.height > height)
             && self.start_unix_ms.is_some_and(|start_ms| tip.time_ms >= start_ms);
-        fork_height > 0 && tip.height <= fork_height && !is_extended
+        fork_height > 0 && tip.height <= fork_height && !is_extended && !self.has_kept_tip
+    }
+
+    /// F5: only a head that a supermajority has can be extended. In a halt, no new block shows which one that is.
+    pub fn record_head(&mut self, context: &Context, sender: Option<ValidatorId>, message: &ChainMessage) {
+        let (ChainMessage::Head { value, .. }, Some(sender)) = (message, sender) else { return };
+        let (tip, membership) = (&context.tip, context.get_membership());
+        if !self.may_have_abandoned_tip(context) || (value.block_hash, value.result) != (tip.block_hash, tip.result) {
+            return;
+        }
+        if self.tip_holders.0 != tip.height {
+            self.tip_holders = (tip.height, context.validator.into_iter().collect());
+        }
+        self.tip_holders.1.insert(sender);
+        let stake = membership.sum_validator_stakes(self.tip_holders.1.iter().copied());
+        self.has_kept_tip = is_supermajority(stake, membership.sum_stake());
     }
 
     /// The responders were deciding at most the height above `caught_up_height`, so no later one was final.

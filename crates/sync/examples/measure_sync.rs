@@ -95,6 +95,7 @@ async fn main() -> Result<(), Box<dyn Error>> {
             genesis: Arc::clone(&genesis),
             verifier: Arc::new(ChainVerifier(chain_id)),
             local_height: None,
+            branch_filter: Default::default(),
             download_directory: directory.path().to_owned(),
             settings: Default::default(),
         };

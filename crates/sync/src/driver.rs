@@ -16,7 +16,7 @@ use crate::machine::{Action, Attempt, Event, Machine, Task};
 use crate::protocol::{Failure, Request};
 use crate::transport::{request_block, request_payload, run_blocking};
 use crate::trust::TrustedChain;
-use crate::{SyncPhase, SyncProgress, SyncSettings, SyncedState, Transport};
+use crate::{BranchFilter, SyncPhase, SyncProgress, SyncSettings, SyncedState, Transport};
 
 const TICK_INTERVAL: Duration = Duration::from_millis(20);
 const DOWNLOAD_FILE_NAME: &str = "checkpoint.partial";
@@ -28,6 +28,7 @@ pub struct SyncOptions {
     pub verifier: Arc<dyn SignatureVerifier>,
     /// `None` if the node has no state at all, not even the genesis checkpoint.
     pub local_height: Option<Height>,
+    pub branch_filter: BranchFilter,
     /// Must exist. An interrupted download stays here, and the next call resumes it.
     pub download_directory: PathBuf,
     pub settings: SyncSettings,
@@ -66,7 +67,7 @@ pub async fn sync_state<T: Transport>(
     });
     let chain = TrustedChain::new(&options.genesis, options.transitions, options.verifier);
     let resume_height = PartialCheckpoint::read_height(&context.path);
-    let mut machine = Machine::new(chain, options.settings, options.local_height, resume_height);
+    let mut machine = Machine::new(chain, options.settings, options.local_height, options.branch_filter, resume_height);
     let height = run_machine(&mut machine, &context, &progress).await?;
 
     let path = context.path.clone();

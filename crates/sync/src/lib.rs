@@ -4,6 +4,7 @@
 
 mod backfill;
 mod block_ranges;
+mod branch_filter;
 mod conflict;
 mod driver;
 mod history;
@@ -20,6 +21,7 @@ mod trusted_peers;
 
 pub use backfill::{restore_transitions, run_backfill};
 pub use block_ranges::request_block_bytes;
+pub use branch_filter::BranchFilter;
 pub use conflict::{Conflict, ConflictKind, watch_conflicts};
 pub use driver::{SyncError, SyncOptions, sync_state};
 pub use history::read_block_hash;

@@ -13,7 +13,7 @@ use crate::peers::Peer;
 use crate::protocol::{Failure, MAX_OFFERS, Offer, Request, decode_payload};
 use crate::schedule::Schedule;
 use crate::trust::TrustedChain;
-use crate::{PeerFault, SyncPhase, SyncProgress, SyncSettings};
+use crate::{BranchFilter, PeerFault, SyncPhase, SyncProgress, SyncSettings};
 
 const QUERY_INTERVAL_MS: u64 = 1000;
 /// Nodes that start together refuse queries until their ledgers are open.
@@ -111,6 +111,7 @@ pub(crate) struct Machine {
     pub chain: TrustedChain,
     settings: SyncSettings,
     local_height: Option<Height>,
+    branch_filter: BranchFilter,
     /// The height of the file that an interrupted sync left.
     resume_height: Option<Height>,
     /// Present while the file is complete.
@@ -133,6 +134,7 @@ impl Machine {
         chain: TrustedChain,
         mut settings: SyncSettings,
         local_height: Option<Height>,
+        branch_filter: BranchFilter,
         resume_height: Option<Height>,
     ) -> Self {
         settings.max_requests = settings.max_requests.max(1);
@@ -141,6 +143,7 @@ impl Machine {
             chain,
             settings,
             local_height,
+            branch_filter,
             resume_height,
             downloaded: None,
             peers: BTreeMap::new(),
@@ -320,7 +323,7 @@ impl Machine {
     fn handle_answer(&mut self, now_ms: u64, key: PublicKey, request: Request, result: Result<Bytes, Failure>) {
         let mut peer = self.peers.remove(&key).unwrap_or_default();
         let epoch = self.chain.get_latest_membership().epoch;
-        let result = result.and_then(|payload| self.verify_answer(now_ms, &mut peer, request, &payload));
+        let result = result.and_then(|payload| self.verify_answer(now_ms, &key, &mut peer, request, &payload));
         if self.chain.get_latest_membership().epoch > epoch {
             self.actions.push(Action::UpdateMembership(Arc::clone(self.chain.get_latest_membership())));
             // Honest peers are still proving their offers, and new validators are not connected yet.
@@ -345,8 +348,15 @@ impl Machine {
         self.peers.insert(key, peer);
     }
 
-    fn verify_answer(&mut self, now_ms: u64, peer: &mut Peer, request: Request, payload: &[u8]) -> Result<(), Failure> {
-        let offers: Vec<Offer> = if let Request::Transitions { after_epoch } = request {
+    fn verify_answer(
+        &mut self,
+        now_ms: u64,
+        key: &PublicKey,
+        peer: &mut Peer,
+        request: Request,
+        payload: &[u8],
+    ) -> Result<(), Failure> {
+        let mut offers: Vec<Offer> = if let Request::Transitions { after_epoch } = request {
             let result = self.chain.extend_epochs(after_epoch, decode_payload(payload)?);
             self.discard_refuted_offers(now_ms);
             peer.offered_heights.retain(|height| self.chain.tips.contains_key(height));
@@ -358,6 +368,7 @@ impl Machine {
         if offers.len() > MAX_OFFERS {
             return Err(Failure::Invalid(format!("it holds {} offers, expected at most {MAX_OFFERS}", offers.len())));
         }
+        offers.retain(|offer| self.accepts_offer(key, offer));
         let heights = offers.iter().map(|offer| self.chain.verify_offer(offer)).collect::<Result<Vec<_>, _>>()?;
         let Some(mut heights) = heights.into_iter().collect::<Option<BTreeSet<Height>>>() else {
             peer.unverified_offers = offers;
@@ -366,6 +377,26 @@ impl Machine {
         heights.retain(|height| *height >= self.get_min_height() && !peer.withdrawn_heights.contains(height));
         (peer.offered_heights, peer.is_refreshing_offers) = (heights, false);
         Ok(())
+    }
+
+    /// F7. It precedes the verification, which keeps one tip for each height.
+    fn accepts_offer(&self, key: &PublicKey, offer: &Offer) -> bool {
+        let Offer::Certified { certified, .. } = offer else { return true };
+        let (header, membership) = (&certified.header, self.chain.get_latest_membership());
+        // Such an offer is judged again after the peer's transitions, which may make it a validator.
+        let needs_transitions =
+            header.membership_epoch >= membership.epoch && header.next_membership_hash != membership.compute_hash();
+        let is_validator = membership.list_active().any(|(_, validator)| validator.key == *key);
+        self.branch_filter.accepts_header(header, is_validator || needs_transitions)
+    }
+
+    /// F7: the downloaded state at `height` bounds the next download, as the node's own state did.
+    fn discard_outdated_offers(&mut self, height: Height) {
+        let get_time_ms = |height| self.chain.tips.get(&height).map_or(0, |verified| verified.tip.time_ms);
+        let filter = BranchFilter { state_time_ms: get_time_ms(height), ..self.branch_filter };
+        for peer in self.peers.values_mut() {
+            peer.offered_heights.retain(|other| *other <= height || !filter.is_outdated(*other, get_time_ms(*other)));
+        }
     }
 
     /// The height of the state that the node would start from now.
@@ -388,6 +419,9 @@ impl Machine {
     fn decide_method(&mut self, now_ms: u64) {
         if !self.is_discovery_complete(now_ms) {
             return;
+        }
+        if let Some(downloaded) = self.downloaded {
+            self.discard_outdated_offers(downloaded.height);
         }
         let state_height = self.get_state_height();
         let finish = Action::Finish(self.downloaded.map(|downloaded| downloaded.height));

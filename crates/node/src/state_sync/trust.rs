@@ -140,17 +140,17 @@ pub async fn establish_trust(node: &Arc<Node>, mut ledger: Option<Arc<Ledger>>) 
     Ok(ledger)
 }
 
-/// After the loss of checkpoints, the state can be older than the stored transitions. If its keys are former ones, and
-/// could thus extend it by a false history, dials the newest membership and returns the header that began it.
+/// After the loss of checkpoints, the state can be older than the stored transitions. Then dials the newest membership.
+/// If the state's keys are former ones, and could thus extend it by a false history, returns the header that began it.
 fn find_unreached_rotation(node: &Node, ledger: Option<&Ledger>) -> Result<Option<Header>> {
     let Some((_, newest)) = read_stored_transitions(&node.config.data_dir)?.pop_last() else { return Ok(None) };
     let (tip, header) = (read_tip(node, ledger), newest.certified.header);
     // A transition is stored before its block, so after a power loss no node may have the next block yet.
-    if header.height <= tip.height + 1 || !has_former_keys(&tip.registry.membership, &newest.membership) {
+    if header.height <= tip.height + 1 {
         return Ok(None);
     }
     node.connect_validators(&newest.membership);
-    Ok(Some(header))
+    Ok(has_former_keys(&tip.registry.membership, &newest.membership).then_some(header))
 }
 
 /// The consecutive transitions from the genesis on, also those above the state. Reads the disk.
@@ -295,6 +295,11 @@ pub async fn confirm_stored_history(
         .await?;
     }
     if let Some(header) = local.as_ref().filter(|header| !is_ambiguous(header) && !is_prefetched(header)) {
+        // Block times increase along a chain.
+        if snapshot.tip.height > header.height && snapshot.tip.time_ms <= header.time_ms {
+            let evidence = format!("certified block {} is not newer than the stored block", snapshot.tip.height);
+            return record_fork(node, header.height, &evidence);
+        }
         check_archived_fork(node, header, &memberships).await?;
     }
     // No local block links a catalog that reaches above them.
@@ -332,6 +337,15 @@ pub async fn confirm_stored_history(
     Ok(())
 }
 
+/// Always fails, and keeps the node from starting until an operator resolves the fork.
+fn record_fork(node: &Node, height: Height, evidence: &str) -> Result<()> {
+    write_marker(node, CONFLICT_FILE_NAME, &height)?;
+    bail!(
+        "the chain has forked: {evidence} at height {height}; follow docs/halt-runbook.md, and set \
+         replica.resolved_fork_height"
+    )
+}
+
 /// Fails if the store has another block at the height of `header` that current keys certified. Peers that have archived
 /// that height cannot show the fork (F1). An outage of the store must not prevent a state sync.
 async fn check_archived_fork(node: &Node, header: &Header, memberships: &[&Membership]) -> Result<()> {
@@ -350,13 +364,7 @@ async fn check_archived_fork(node: &Node, header: &Header, memberships: &[&Membe
     });
     match tokio::time::timeout(STORE_SEARCH_TIMEOUT, search).await {
         Ok(Ok(Ok(false))) => Ok(()),
-        Ok(Ok(Ok(true))) => {
-            write_marker(node, CONFLICT_FILE_NAME, &height)?;
-            bail!(
-                "the chain has forked: the archive store has another certified block at height {height}; follow \
-                 docs/halt-runbook.md, and set replica.resolved_fork_height"
-            )
-        }
+        Ok(Ok(Ok(true))) => record_fork(node, height, "the archive store has another certified block"),
         _ => {
             tracing::warn!(height, "cannot compare the newest stored block with the archive store");
             Ok(())
@@ -408,7 +416,13 @@ async fn reach_header(
 /// Nodes that all have a damaged block below `trusted` would otherwise wait for each other.
 fn serve_stored_blocks(node: &Node, ledger: Option<&Arc<Ledger>>, trusted: TrustedHeader) -> Result<()> {
     let stored = ledger.map_or(Ok(None), |ledger| ledger.read_stored_header(trusted.height))?;
-    let stored = stored.filter(|certified| certified.header.compute_hash() == trusted.block_hash);
+    // A transition holds its header too, if the block is damaged.
+    let read_epoch_end = || {
+        let transitions = read_stored_transitions(&node.config.data_dir).ok()?.into_values();
+        transitions.map(|transition| transition.certified).find(|certified| certified.header.height == trusted.height)
+    };
+    let stored =
+        stored.or_else(read_epoch_end).filter(|certified| certified.header.compute_hash() == trusted.block_hash);
     let server = ledger.zip(stored).map(|(ledger, header)| Server::from_unreached_header(ledger.clone(), header));
     *node.sync_source.write() = server.map(Arc::new);
     Ok(())

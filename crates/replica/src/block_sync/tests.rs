@@ -50,6 +50,17 @@ fn next_block_is_requested_after_the_own_wait_and_then_from_another_peer() {
     assert!(matches!(fixture.request_blocks(250 + HEDGE_DELAY_MS)[..], [(1, peer)] if peer != first_peer));
 }
 
+#[test]
+fn test_bug_963_no_block_is_requested_from_an_observer_that_may_be_on_the_abandoned_branch() {
+    for (resolved_fork_height, expected_count) in [(0, 1), (49, 1), (50, 0)] {
+        let (mut fixture, observer) = (Fixture::new(&[], 50), PublicKey::ZERO);
+        fixture.context.settings.resolved_fork_height = resolved_fork_height;
+        fixture.context.peers.connect_peer(observer);
+        fixture.context.peers.get_mut(&observer).unwrap().record_position(50, 0, None);
+        assert_eq!(fixture.request_blocks(0).len(), expected_count, "{resolved_fork_height}");
+    }
+}
+
 /// Blocks are verified only when they are taken.
 fn build_unverified_block(context: &Context) -> Box<FinalizedBlock> {
     let parent = Value { block_hash: context.tip.block_hash, result: context.tip.result };

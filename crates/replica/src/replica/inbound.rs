@@ -155,7 +155,10 @@ impl Replica {
         match (message, sender) {
             (Message::Read(message), _) => self.read_barrier.receive_message(context, outbox, peer, message),
             (Message::RuleSupport(support), _) => self.upgrades.record_support(peer, support),
-            (Message::Chain(message), _) => self.fork_detector.receive_message(context, outbox, peer, message),
+            (Message::Chain(message), _) => {
+                self.recovery.record_head(context, sender, &message);
+                self.fork_detector.receive_message(context, outbox, peer, message)
+            }
             (Message::ResendRequest, _) => self.send_current_state(peer),
             (Message::Status(status), _) => self.route_status(peer, status),
             // One request per peer bounds the signer's queue. The peer repeats an unanswered query.

@@ -124,6 +124,7 @@ impl TestChain {
             genesis: Arc::clone(&self.genesis),
             verifier: self.verifier.clone(),
             local_height,
+            branch_filter: Default::default(),
             download_directory: self.directory.path().to_owned(),
             settings: SyncSettings { discovery_timeout_ms: 30_000, thread_count: 2, ..Default::default() },
         }
