@@ -18,7 +18,7 @@ Once the kept branch has one new block, it is newer than the whole abandoned one
 
 **Cost** (not measured). Up to `resolved_fork_height`, an observer is no source of states or blocks.
 
-**Limits** (by reasoning, not run). A node that has no block newer than the abandoned branch, such as an emptied one, can still take that branch from a *validator* that runs on it, against steps 4 and 5 of the runbook.
-F5 keeps it from answering, unless a supermajority is on that branch.
+**Open.** A node that has no block newer than the abandoned branch, such as an emptied one, can still take that branch from a *validator* that runs on it, against steps 4 and 5 of the runbook.
+F5 keeps it from answering, unless a supermajority is on that branch. That case is an expected failure. A fix needs a setting that names a block of the kept branch.
 
 **Tests.** `test_bug_963_*` in `testing/regressions` and `crates/replica/src/block_sync/tests.rs`.

@@ -7,6 +7,7 @@ import pytest
 from cluster import Cluster
 from cluster_operations import add_observer, rejoin_until_progress
 from polling import poll_until, wait_for_value
+from regression import check_regression, mark_known_bug
 
 OBSERVER = 4
 AMOUNT = 100
@@ -49,7 +50,7 @@ def keep_shorter_branch(cluster):
     cluster.run_command(f"transfer --from=1 --to=9 --amount={AMOUNT}", machine="b")
 
 
-@pytest.mark.extended("takes two minutes")
+@pytest.mark.extended("takes over a minute")
 @pytest.mark.parametrize("source", ["observer", "validator"])
 def test_bug_963_validators_install_no_state_of_the_abandoned_branch(source):
     with Cluster("--max-lifetime-ms=10000", interval_ms=50) as cluster:
@@ -81,3 +82,19 @@ def test_bug_963_validators_install_no_state_of_the_abandoned_branch(source):
         cluster.wait_for_blocks(1, 10)
         for index in range(4):
             assert int(cluster.wait_for_json(index, "/v1/accounts/9")["balance"]) == balance
+
+
+@pytest.mark.extended("takes over a minute")
+@mark_known_bug(963)
+def test_bug_963_emptied_node_takes_no_abandoned_branch_from_a_restored_validator():
+    with Cluster("--max-lifetime-ms=10000", interval_ms=50) as cluster:
+        keep_shorter_branch(cluster)
+        cluster.stop_processes(0, 3)
+        height = cluster.get_height(1)
+        restore_directory(cluster, 0, "abandoned")
+        shutil.rmtree(cluster.get_data_directory(3))
+        cluster.start_nodes(0)
+        wait_for_value(lambda: cluster.get_height(0) > height + 200)
+        cluster.start_nodes(3)
+        with check_regression():
+            assert not poll_until(lambda: cluster.get_height(3) > height + 200, 20)
