@@ -98,6 +98,16 @@ pub struct Traffic {
     pub received_bulk_count: u64,
 }
 
+/// A bulk message's reservation of a link, and of the resource after it: its connection, or the transaction core.
+#[derive(Debug, Clone, Copy)]
+pub struct Reservation {
+    /// The node whose uplink is reserved, or `None` for the receiver's downlink.
+    pub sender: Option<NodeIndex>,
+    link_end_us: u64,
+    next_duration_us: u64,
+    pub end_us: u64,
+}
+
 /// Occupies a resource for `duration_us` from `start_us` or later, and returns the end.
 fn reserve_time(free_us: &mut u64, start_us: u64, duration_us: u64) -> u64 {
     *free_us = start_us.max(*free_us) + duration_us;
@@ -118,12 +128,33 @@ impl CostModel {
         }
     }
 
-    /// The bytes that are already queued also move at the new rate.
-    pub fn set_link_rate(&self, resources: &mut Resources, now_ms: u64, bytes_per_second: Option<u64>) {
+    /// The bytes that are already queued also move at the new rate. `reservations` are those of this node's links, each
+    /// with its receiver, oldest first.
+    pub fn set_link_rate<'a>(
+        &self,
+        resources: &mut Resources,
+        now_ms: u64,
+        bytes_per_second: Option<u64>,
+        reservations: impl Iterator<Item = (NodeIndex, &'a mut Reservation)>,
+    ) {
         let previous = std::mem::replace(&mut resources.link_bytes_per_second, bytes_per_second);
         let [old_rate, new_rate] = [previous, bytes_per_second].map(|rate| rate.unwrap_or(self.link_bytes_per_second));
-        for free_us in [&mut resources.uplink_us, &mut resources.downlink_us] {
-            *free_us = now_ms * 1000 + free_us.saturating_sub(now_ms * 1000) * old_rate / new_rate;
+        let now_us = now_ms * 1000;
+        let rescale_time = |time_us: u64| now_us + time_us.saturating_sub(now_us) * old_rate / new_rate;
+        resources.uplink_us = rescale_time(resources.uplink_us);
+        resources.downlink_us = rescale_time(resources.downlink_us);
+        resources.bulk_connections_us.clear();
+        resources.transaction_core_us = now_us;
+        for (receiver, reservation) in reservations {
+            let free_us = match reservation.sender {
+                Some(_) => resources.bulk_connections_us.entry(receiver).or_default(),
+                None => &mut resources.transaction_core_us,
+            };
+            if reservation.link_end_us > now_us {
+                reservation.link_end_us = rescale_time(reservation.link_end_us);
+                reservation.end_us = reserve_time(free_us, reservation.link_end_us, reservation.next_duration_us);
+            }
+            *free_us = reservation.end_us.max(*free_us);
         }
     }
 
@@ -143,7 +174,7 @@ impl CostModel {
         now_ms: u64,
         [sender, receiver]: [NodeIndex; 2],
         cost: MessageCost,
-    ) -> u64 {
+    ) -> (u64, Option<Reservation>) {
         resources.traffic.sent_bytes += cost.byte_count;
         let transfer_us = self.compute_transfer_us(resources, cost);
         let written_us = reserve_time(&mut resources.message_core_us, now_ms * 1000, self.message_us);
@@ -155,11 +186,18 @@ impl CostModel {
         let window_us = cost.byte_count * 2 * flight_us / self.window_bytes;
         let connection_us = resources.bulk_connections_us.entry(receiver).or_default();
         let sent_us = if cost.is_bulk { reserve_time(connection_us, sent_us, window_us) } else { sent_us };
-        (sent_us + flight_us).div_ceil(1000) - now_ms
+        let reservation =
+            Reservation { sender: Some(sender), link_end_us: queued_us, next_duration_us: window_us, end_us: sent_us };
+        ((sent_us + flight_us).div_ceil(1000) - now_ms, cost.is_bulk.then_some(reservation))
     }
 
     /// Returns the milliseconds until the replica receives the message.
-    pub fn charge_receiver(&self, resources: &mut Resources, now_ms: u64, cost: MessageCost) -> u64 {
+    pub fn charge_receiver(
+        &self,
+        resources: &mut Resources,
+        now_ms: u64,
+        cost: MessageCost,
+    ) -> (u64, Option<Reservation>) {
         let (now_us, transfer_us) = (now_ms * 1000, self.compute_transfer_us(resources, cost));
         let downloaded_us = self.reserve_link(&mut resources.downlink_us, now_us, transfer_us, cost);
         let verification_us =
@@ -172,6 +210,8 @@ impl CostModel {
             resources.traffic.received_control_count += 1;
             reserve_time(&mut resources.message_core_us, now_us, self.message_us + verification_us)
         };
-        end_us / 1000 - now_ms
+        let reservation =
+            Reservation { sender: None, link_end_us: downloaded_us, next_duration_us: verification_us, end_us };
+        (end_us / 1000 - now_ms, cost.is_bulk.then_some(reservation))
     }
 }

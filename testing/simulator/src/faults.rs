@@ -134,10 +134,7 @@ impl World {
             ScriptedFault::Pause { node, duration_ms } => self.pause_node(node, duration_ms),
             ScriptedFault::Crash { node, downtime_ms } => self.crash_node(node, downtime_ms),
             ScriptedFault::SlowDisk { node } => self.nodes[node].slow_disk_until_ms = self.scenario.heal_ms,
-            ScriptedFault::SetLink { node, bytes_per_second } => {
-                let model = self.scenario.cost_model.as_ref().expect("SetLink needs a cost model");
-                model.set_link_rate(&mut self.nodes[node].resources, self.now_ms, bytes_per_second);
-            }
+            ScriptedFault::SetLink { node, bytes_per_second } => self.set_link_rate(node, bytes_per_second),
             ScriptedFault::SetDelay { node, delay_ms } => self.nodes[node].resources.extra_delay_ms = delay_ms,
             ScriptedFault::Isolate { nodes, duration_ms } => {
                 for (inner, outer) in self.list_crossing_links(&nodes) {

@@ -1,5 +1,6 @@
 //! Connections and their faults. Like TCP, each channel of a connection delivers in order.
 
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use qledger_replica::Event;
@@ -176,6 +177,32 @@ impl World {
         Some(extra_ms + self.rng.u64(1..=self.scenario.max_latency_ms))
     }
 
+    /// Changes the rate of `node`'s links, and reschedules the bulk messages in their queues, in the same order.
+    pub fn set_link_rate(&mut self, node: NodeIndex, bytes_per_second: Option<u64>) {
+        let find_reservation = |task: &Task| match task {
+            Task::Input { node: receiver, input: Input::Queued(reservation, _), .. } => {
+                Some((*receiver, *reservation)).filter(|_| reservation.sender.unwrap_or(*receiver) == node)
+            }
+            _ => None,
+        };
+        let tasks = self.take_tasks(|task| find_reservation(task).is_some());
+        let mut reservations = Vec::from_iter(tasks.iter().filter_map(|(_, task)| find_reservation(task)));
+        let model = self.scenario.cost_model.as_ref().expect("SetLink needs a cost model");
+        let queued = reservations.iter_mut().map(|(receiver, reservation)| (*receiver, reservation));
+        model.set_link_rate(&mut self.nodes[node].resources, self.now_ms, bytes_per_second, queued);
+        let mut latest_times_ms = BTreeMap::new();
+        for ((time_ms, mut task), (receiver, updated)) in tasks.into_iter().zip(reservations) {
+            let Task::Input { input: Input::Queued(reservation, _), .. } = &mut task else { unreachable!() };
+            let previous = std::mem::replace(reservation, updated);
+            let latest_ms = latest_times_ms.entry((updated.sender, receiver)).or_insert(self.now_ms);
+            *latest_ms = (time_ms + updated.end_us / 1000).saturating_sub(previous.end_us / 1000).max(*latest_ms);
+            if updated.sender.is_some() {
+                self.network.links[node][receiver].arrival_ms[1] = *latest_ms;
+            }
+            self.schedule_task(*latest_ms - self.now_ms, task);
+        }
+    }
+
     /// N6. Only the scenarios with limited links model it.
     fn is_bulk_queue_full(&self, sender: NodeIndex, receiver: NodeIndex) -> bool {
         let free_us = self.nodes[sender].resources.uplink_us.max(self.nodes[receiver].resources.downlink_us);
@@ -192,8 +219,10 @@ impl World {
         let mut input = Input::Message { peer, connection, message: Rc::clone(message) };
         if let Some(model) = &self.scenario.cost_model {
             let cost = MessageCost::new(message);
-            latency_ms += model.charge_sender(&mut self.nodes[sender].resources, self.now_ms, [sender, receiver], cost);
-            input = Input::Arrived(cost, Box::new(input));
+            let (transfer_ms, reservation) =
+                model.charge_sender(&mut self.nodes[sender].resources, self.now_ms, [sender, receiver], cost);
+            latency_ms += transfer_ms;
+            input = Input::Arrived(cost, Box::new(input)).attach_reservation(reservation);
         }
         let arrival_ms = &mut self.network.links[sender][receiver].arrival_ms[usize::from(message.is_bulk())];
         *arrival_ms = (self.now_ms + latency_ms).max(*arrival_ms);
@@ -216,8 +245,10 @@ impl World {
         let charge = model.zip(server).zip(finalized.as_deref().map(MessageCost::from_block));
         let mut input = Input::Event(Box::new(Event::BlockFetched { peer, height, finalized }));
         if let Some(((model, server), cost)) = charge {
-            delay_ms += model.charge_sender(&mut self.nodes[server].resources, self.now_ms, [server, node], cost);
-            input = Input::Arrived(cost, Box::new(input));
+            let (transfer_ms, reservation) =
+                model.charge_sender(&mut self.nodes[server].resources, self.now_ms, [server, node], cost);
+            delay_ms += transfer_ms;
+            input = Input::Arrived(cost, Box::new(input)).attach_reservation(reservation);
         }
         self.schedule_input(node, delay_ms, input);
     }

@@ -9,6 +9,7 @@ use qledger_types::testing::derive_validator_key;
 use qledger_types::{ChainTip, Hash, Height, Message, PublicKey, Round, SecretKey, StoredProposal, ValidatorId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use crate::cost_model::{MessageCost, Reservation};
 use crate::disk::Disk;
 use crate::executor::Executor;
 use crate::network::Connection;
@@ -28,7 +29,9 @@ pub enum Input {
         message: Rc<Message>,
     },
     /// A message that has yet to use the receiver's resources.
-    Arrived(crate::cost_model::MessageCost, Box<Input>),
+    Arrived(MessageCost, Box<Input>),
+    /// A bulk message in a link's queue. A change of that link's rate reschedules it.
+    Queued(Reservation, Box<Input>),
     Disconnected {
         peer: PublicKey,
         connection: Connection,
@@ -50,6 +53,15 @@ pub enum Input {
     SignerConnected,
     /// The remote signer has refused this node, or has not answered it for too long.
     SignerLost,
+}
+
+impl Input {
+    pub fn attach_reservation(self, reservation: Option<Reservation>) -> Self {
+        match reservation {
+            Some(reservation) => Self::Queued(reservation, Box::new(self)),
+            None => self,
+        }
+    }
 }
 
 pub struct Process {
@@ -251,10 +263,11 @@ impl World {
             Input::Event(event) => *event,
             Input::Arrived(cost, input) => {
                 let model = self.scenario.cost_model.as_ref().expect("only a cost model schedules Input::Arrived");
-                let delay_ms = model.charge_receiver(&mut machine.resources, self.now_ms, cost);
-                self.schedule_input(node, delay_ms, *input);
+                let (delay_ms, reservation) = model.charge_receiver(&mut machine.resources, self.now_ms, cost);
+                self.schedule_input(node, delay_ms, input.attach_reservation(reservation));
                 return Ok(());
             }
+            Input::Queued(_, input) => return self.deliver_input(node, incarnation, *input),
             Input::Tick if process.tick_ms > self.now_ms => return Ok(()),
             Input::Tick => {
                 process.tick_ms = u64::MAX;

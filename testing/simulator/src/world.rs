@@ -139,6 +139,17 @@ impl World {
         self.tasks.entry(self.now_ms + delay_ms).or_default().push_back(task);
     }
 
+    /// Removes the scheduled tasks that `is_selected`, and returns them in order, each with its time.
+    pub fn take_tasks(&mut self, is_selected: impl Fn(&Task) -> bool) -> Vec<(u64, Task)> {
+        let mut taken = Vec::new();
+        for (time_ms, tasks) in &mut self.tasks {
+            let selected: VecDeque<_>;
+            (selected, *tasks) = tasks.drain(..).partition(&is_selected);
+            taken.extend(selected.into_iter().map(|task| (*time_ms, task)));
+        }
+        taken
+    }
+
     pub fn is_healed(&self) -> bool {
         self.now_ms >= self.scenario.heal_ms
     }

@@ -128,3 +128,16 @@ fn returning_region_with_small_windows_does_not_delay_blocks() {
     assert_eq!(violation, None);
     assert!(report.max_batch_wait_ms < 100 && report.window_p99_ms < 500, "{report:?}");
 }
+
+/// The slow node's queues must drain at the restored rate, so its transfers wait for no longer than the fault lasts.
+#[test]
+fn test_bug_971_queued_batches_move_at_the_restored_link_rate() {
+    const FAULT_MS: u64 = 8000;
+    let mut scenario = Scenario::build_loaded(0, 16, 15_000, FAULT_MS + 2000);
+    scenario.block_interval_ms = 100;
+    scenario.add_machine_fault(MachineFault::SlowLink, &[FAULTY_NODE], 1000..1000 + FAULT_MS);
+    scenario.stakes[FAULTY_NODE].1 = 1;
+    let Outcome { violation, load_report: report, .. } = run_scenario(&scenario, false);
+    assert_eq!(violation, None);
+    assert!((1000..FAULT_MS).contains(&report.faulty_p99_ms), "{report:?}");
+}
