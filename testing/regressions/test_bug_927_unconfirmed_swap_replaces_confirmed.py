@@ -47,3 +47,13 @@ def test_bug_927_refusal_at_a_standby_names_the_signer_and_stores_nothing():
         cluster.stop_processes(PRIMARY)
         cluster.wait_until_voting(STANDBY)
         assert cluster.get_status(STANDBY, "implementation") == "flat"
+
+
+def test_bug_972_standby_exports_no_payment_ids_missing_until_the_failover():
+    with Cluster(interval_ms=500) as cluster:
+        start_primary_and_standby(cluster)
+        metrics = cluster.send_request(STANDBY, "/metrics").body.decode()
+        assert "qledger_height " in metrics
+        assert "qledger_payment_ids_missing" not in metrics
+        cluster.stop_processes(PRIMARY)
+        wait_for_value(lambda: cluster.get_metric(STANDBY, "payment_ids_missing") == 0)
