@@ -4,7 +4,7 @@ A model tester found it. Two machines ran a file of 9,000 rows at once, one in r
 
 **Cause.** New occurrences were numbered by line, and the markers of equal rows were in different requests. Each copy won one, so one label had two occurrences and the other had none.
 
-**Fix.** The markers of up to 512 equal rows are sent in one bulk, which a block executes together. A larger group is numbered by label, so that both copies propose the same markers.
+**Fix.** The markers of up to 512 equal rows are sent in one bulk, which a block executes together. A larger group was numbered by label, which caused [bug 970](970-earlier-release-exchanges-statuses-of-large-group.md), and now takes one bulk after another.
 
 | Option | Result (by reasoning) |
 |---|---|
@@ -14,6 +14,4 @@ A model tester found it. Two machines ran a file of 9,000 rows at once, one in r
 
 **Test.** `testing/regressions/test_bug_937_*`, with groups of 2, 300 and 4,200 rows. All three failed without the fix.
 
-**Cost** (counted). Up to 16,384 markers of small groups are in flight, instead of 65,536. For over 512 equal rows with different labels, an earlier release can exchange their statuses even in an identical copy.
-
-**Limit.** Two concurrent copies that give over 512 equal rows different labels can still split their markers.
+**Cost** (counted). Up to 16,384 markers of small groups are in flight, instead of 65,536.

@@ -27,10 +27,11 @@ def start_copy(cluster, machine, rows, handle_bulk):
     return cluster.start_command(line, machine=machine, nodes=[start_http_proxy(cluster, handle_request)])
 
 
-@pytest.mark.parametrize("group_size", [2, 300, ROW_COUNT])
-def test_bug_937_racing_copies_pay_every_row(group_size):
-    """Both copies sign their markers. One request of `a` settles first, then all of `b`, and then the others of `a`."""
-    rows = [(1 + index % (ROW_COUNT // group_size), f"invoice-{index}") for index in range(ROW_COUNT)]
+def race_copies(cluster, rows_of_a, rows_of_b):
+    """Return both exit statuses.
+
+    Both copies sign their markers. One request of `a` settles first, then all of `b`, and then the others of `a`.
+    """
     first_request = threading.Lock()
     b_has_signed, a_has_result, b_has_exited = (threading.Event() for _ in range(3))
 
@@ -46,11 +47,28 @@ def test_bug_937_racing_copies_pay_every_row(group_size):
         a_has_result.wait(SETUP_TIMEOUT_S)
         return forward(0)
 
+    process = start_copy(cluster, "a", rows_of_a, handle_bulk_of_a)
+    status = finish_command(start_copy(cluster, "b", rows_of_b, handle_bulk_of_b)).returncode
+    b_has_exited.set()
+    return finish_command(process).returncode, status
+
+
+@pytest.mark.parametrize("group_size", [2, 300, ROW_COUNT])
+def test_bug_937_racing_copies_pay_every_row(group_size):
+    rows = [(1 + index % (ROW_COUNT // group_size), f"invoice-{index}") for index in range(ROW_COUNT)]
     with Cluster() as cluster:
         cluster.start_network()
-        balance, process = cluster.get_balance(5), start_copy(cluster, "a", rows, handle_bulk_of_a)
-        status = finish_command(start_copy(cluster, "b", rows[::-1], handle_bulk_of_b)).returncode
-        b_has_exited.set()
-        assert (finish_command(process).returncode, status) == (0, 0)
+        balance = cluster.get_balance(5)
+        assert race_copies(cluster, rows, rows[::-1]) == (0, 0)
         assert read_row_statuses(cluster, "a") == read_row_statuses(cluster, "b") == ["settled"] * ROW_COUNT
         assert cluster.get_balance(5) - balance == sum(amount for amount, _ in rows)
+
+
+def test_bug_937_relabelled_copy_does_not_split_the_markers():
+    rows_of_a, rows_of_b = ([(1, f"{prefix}-{index}") for index in range(ROW_COUNT)] for prefix in ("invoice", "order"))
+    with Cluster() as cluster:
+        cluster.start_network()
+        balance = cluster.get_balance(5)
+        assert race_copies(cluster, rows_of_a, rows_of_b) == (0, 3)
+        assert read_row_statuses(cluster, "a") == ["settled"] * ROW_COUNT
+        assert cluster.get_balance(5) - balance == ROW_COUNT

@@ -16,6 +16,9 @@ use super::other_versions::RENUMBERED_MESSAGE;
 use super::sender::{MAX_CONCURRENT_CHUNKS, Sender};
 use crate::sending::SenderKeys;
 
+const UNREAD_MARKERS_MESSAGE: &str =
+    "another copy of the file has sent label markers that the lookup did not return. Run the same command again";
+
 pub type LabelDigest = u64;
 
 /// The label of a result that another copy has signed. It matches no row.
@@ -40,11 +43,13 @@ pub fn build_label_marker(batch_id: &str, row: RowId, unused_through: Option<Hei
     Payment { deadline_ms: MARKER_FLAG, unused_through, ..Payment::new(row.from, reference, Action::Cancel) }
 }
 
-/// Keeps the markers of each group in one bulk, so that of two copies with other row orders one takes them all. A larger
-/// group stays alone, and its numbers do not depend on the row order.
-fn pack_groups(groups: impl Iterator<Item = Vec<Payment>>) -> Vec<Vec<Payment>> {
+/// By group id, the missing markers of the occurrences that have one quotient by [`BULK_SIZE`].
+type MarkerRound = BTreeMap<RowId, Vec<Payment>>;
+
+/// Keeps the markers of each group in one bulk, so that of two copies with other row orders one takes them all.
+fn pack_groups(round: MarkerRound) -> Vec<Vec<Payment>> {
     let mut bulks = Vec::<Vec<_>>::new();
-    for markers in groups {
+    for markers in round.into_values() {
         match bulks.last_mut() {
             Some(bulk) if bulk.len() + markers.len() <= BULK_SIZE => bulk.extend(markers),
             _ => bulks.push(markers),
@@ -79,32 +84,63 @@ impl Sender {
 
     /// Sends the missing label markers of each group with a pending order, and reads which labels the ledger accepted.
     pub async fn send_label_markers(&self, keys: &SenderKeys) -> Result<()> {
-        let (pairing, unused_through) = (self.pair_rows(), self.get_bound().await?);
-        let pending_orders = self.list_unresolved(Attempt::get_order).into_iter();
-        let group_ids: HashSet<_> = pending_orders.map(|(_, order)| order.row.get_group_id()).collect();
-        let build_marker = |&index: &usize| {
-            let (row, label) = (pairing.rows[index], compute_label_digest(&self.payment_rows[index].payment.reference));
-            let deadline_ms = compute_label_deadline(&self.batch_id, label);
-            let marker = Payment { deadline_ms, ..build_label_marker(&self.batch_id, row, unused_through) };
-            group_ids.contains(&row.get_group_id()).then_some((row.get_group_id(), marker))
-        };
-        let mut groups = BTreeMap::<_, Vec<_>>::new();
-        for (group_id, marker) in pairing.unmarked_indexes.iter().filter_map(build_marker) {
-            groups.entry(group_id).or_default().push(marker);
-        }
-        if groups.is_empty() || self.stop_reason.get().is_some() {
-            return Ok(());
-        }
-        let (bulks, get_key) = (pack_groups(groups.into_values()), |from| keys.get_key(from));
-        let calls = Vec::from_iter(bulks.iter().map(|markers| self.client.send_payments(markers, &get_key)));
-        let mut outcomes = stream::iter(calls).buffer_unordered(MAX_CONCURRENT_CHUNKS).flat_map(stream::iter);
-        while let Some(outcome) = outcomes.next().await {
-            if let TransactionOutcome::Unknown { reason } = outcome {
-                drop(self.stop_reason.set(reason));
+        let mut previous_missing_count = usize::MAX;
+        loop {
+            let rounds = self.build_marker_rounds(self.get_bound().await?);
+            if rounds.is_empty() || self.stop_reason.get().is_some() {
+                return Ok(());
+            }
+            let missing_count = rounds.iter().flat_map(BTreeMap::values).map(Vec::len).sum();
+            ensure!(missing_count < previous_missing_count, UNREAD_MARKERS_MESSAGE);
+            previous_missing_count = missing_count;
+            // A later round could repeat a label that another copy's marker has put in this one.
+            let mut rounds = rounds.into_iter();
+            for round in rounds.by_ref() {
+                if !self.send_marker_round(round, keys).await {
+                    break;
+                }
+            }
+            if self.stop_reason.get().is_some() {
+                return Ok(());
+            }
+            ensure!(!self.fetch_other_versions().await?, RENUMBERED_MESSAGE);
+            if rounds.len() == 0 {
                 return Ok(());
             }
         }
-        ensure!(!self.fetch_other_versions().await?, RENUMBERED_MESSAGE);
-        Ok(())
+    }
+
+    /// In ascending order of occurrences.
+    fn build_marker_rounds(&self, unused_through: Option<Height>) -> Vec<MarkerRound> {
+        let pairing = self.pair_rows();
+        let pending_orders = self.list_unresolved(Attempt::get_order).into_iter();
+        let group_ids: HashSet<_> = pending_orders.map(|(_, order)| order.row.get_group_id()).collect();
+        let mut rounds = BTreeMap::<_, MarkerRound>::new();
+        for index in pairing.unmarked_indexes {
+            let (row, label) = (pairing.rows[index], compute_label_digest(&self.payment_rows[index].payment.reference));
+            if group_ids.contains(&row.get_group_id()) {
+                let deadline_ms = compute_label_deadline(&self.batch_id, label);
+                let marker = Payment { deadline_ms, ..build_label_marker(&self.batch_id, row, unused_through) };
+                let round = rounds.entry(row.occurrence as usize / BULK_SIZE).or_default();
+                round.entry(row.get_group_id()).or_default().push(marker);
+            }
+        }
+        rounds.into_values().collect()
+    }
+
+    /// Returns whether the ledger has exactly these markers. An unknown outcome sets `stop_reason`.
+    async fn send_marker_round(&self, round: MarkerRound, keys: &SenderKeys) -> bool {
+        let (bulks, get_key) = (pack_groups(round), |from| keys.get_key(from));
+        let calls = Vec::from_iter(bulks.iter().map(|markers| self.client.send_payments(markers, &get_key)));
+        let mut outcomes = stream::iter(calls).buffer_unordered(MAX_CONCURRENT_CHUNKS).flat_map(stream::iter);
+        let mut are_accepted = true;
+        while let Some(outcome) = outcomes.next().await {
+            if let TransactionOutcome::Unknown { reason } = outcome {
+                drop(self.stop_reason.set(reason));
+                return false;
+            }
+            are_accepted &= matches!(outcome, TransactionOutcome::Cancelled(_));
+        }
+        are_accepted
     }
 }

@@ -5,8 +5,6 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
-use qledger_client::BULK_SIZE;
-
 use super::attempt::{Attempt, REPLACED_REASON};
 use super::batch::RowId;
 use super::input::PaymentRow;
@@ -177,9 +175,18 @@ impl Group<'_> {
     fn number_rows(&self, batch_id: &str) -> (Vec<u32>, Numbering) {
         let has_markers = self.has_markers();
         let compute_key = |digest| if has_markers { compute_label_deadline(batch_id, digest) } else { digest };
+        let get_journaled_key = |occurrence: &Occurrence| occurrence.attempt?.label.map(compute_key);
+        // If another copy has marked part of the group in another order, the journal's labels of the rest are obsolete.
+        let has_conflict = self.occurrences.values().any(|occurrence| {
+            occurrence.label_deadline_ms.zip(get_journaled_key(occurrence)).is_some_and(|(marked, own)| marked != own)
+        });
+        let is_free = |occurrence: &Occurrence| {
+            let is_pending = occurrence.attempt.is_some_and(|attempt| attempt.resolution.is_none());
+            has_conflict && is_pending && !occurrence.is_settled && occurrence.label_deadline_ms.is_none()
+        };
         let mut numbers_by_label = BTreeMap::<_, Vec<_>>::new();
-        for (number, occurrence) in self.occurrences.iter().rev() {
-            let label = occurrence.label_deadline_ms.or_else(|| occurrence.attempt?.label.map(compute_key));
+        for (number, occurrence) in self.occurrences.iter().rev().filter(|(_, occurrence)| !is_free(occurrence)) {
+            let label = occurrence.label_deadline_ms.or_else(|| get_journaled_key(occurrence));
             numbers_by_label.entry(label).or_default().push(*number);
         }
         let take_number =
@@ -191,15 +198,11 @@ impl Group<'_> {
             return ((0..).take(numbers.len()).collect(), Numbering::ByLine);
         }
         let numbering = if is_paired { Numbering::ByLabel } else { Numbering::Partial };
-        let mut new_indexes = Vec::from_iter((0..numbers.len()).filter(|index| numbers[*index].is_none()));
-        // Concurrent copies can split markers that need several bulks, so they must propose the same ones. A smaller group
-        // keeps the order of its lines, which earlier releases assume.
-        if numbers.len() > BULK_SIZE {
-            new_indexes.sort_by_key(|index| self.labels[*index]);
-        }
-        let free_numbers = remaining.into_iter().chain((0..).filter(|number| !self.occurrences.contains_key(number)));
-        for (index, number) in new_indexes.into_iter().zip(free_numbers) {
-            numbers[index] = Some(number);
+        // New rows keep the order of their lines, which earlier releases assume.
+        let unused_numbers = (0..).filter(|number| self.occurrences.get(number).is_none_or(is_free));
+        let free_numbers = remaining.into_iter().chain(unused_numbers);
+        for (number, free_number) in numbers.iter_mut().filter(|number| number.is_none()).zip(free_numbers) {
+            *number = Some(free_number);
         }
         (numbers.into_iter().flatten().collect(), numbering)
     }
