@@ -6,8 +6,8 @@ A model tester found it. It is also in 04284e4.
 
 **Cause.** The command took the next sequence from the node's old membership. The node listed the declaration until it reached the block that had used that sequence.
 
-**Fix.** With `--config` the command waits up to 10 s for the node to reach its peers' height before it signs. Through any socket, a node confirms a swap only if it is not syncing,
-or has the height of a connected supermajority. Otherwise the exit status is 3. The API path already reads the membership behind a read barrier.
+**Fix.** With `--config` the command waits up to 10 s for the node to reach its peers' height before it signs. Through any socket, a node confirms a swap only if it is not syncing
+(see [bug 974](974-stale-peer-confirms-void-swap.md)). Otherwise the exit status is 3. The API path already reads the membership behind a read barrier.
 
 **Options.** A refusal would keep an operator from swapping a validator that cannot catch up, so the declaration is still sent.
 

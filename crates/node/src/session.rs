@@ -175,6 +175,10 @@ impl ReplicaSession {
     pub fn publish_status(&mut self) {
         let mut status = self.replica.get_status(read_clocks(self.start_time));
         status.intake_capacity = status.intake_capacity.saturating_sub(self.node.inbox.count_queued_intake() as u64);
+        // C27: the node cannot seal, and soon leaves the mesh, after which it cannot forward either.
+        if self.node.remote_signer.as_ref().is_some_and(|signer| !signer.is_connected()) {
+            status.intake_capacity = 0;
+        }
         if status.state != NodeState::Forked
             && self.signer.get_request_age() > Duration::from_millis(qledger_api::STALL_AGE_MS)
         {

@@ -8,6 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
+use qledger_quorum::verify_finality;
 use qledger_storage::{Ledger, StorageError};
 use qledger_types::{
     CertifiedHeader, ChainTip, ChainVerifier, FinalizedBlock, Header, Height, Membership, PublicKey, TrustedHeader,
@@ -60,6 +61,32 @@ pub async fn confirm_header(transport: &impl Transport, header: &Header, current
         holders.extend(answers.collect::<Vec<_>>().await.into_iter().flatten());
         tokio::time::sleep(QUERY_INTERVAL).await;
     }
+}
+
+/// Whether a peer supplies another header of the height of `trusted` that the ledger's membership of its epoch certified.
+pub async fn has_conflicting_header(
+    transport: &impl Transport,
+    ledger: &Ledger,
+    trusted: TrustedHeader,
+) -> Result<bool, StorageError> {
+    let fetch_header = |peer| async move {
+        let request = Request::Header { height: trusted.height };
+        decode_payload::<CertifiedHeader>(&request_payload(transport, peer, request, QUERY_TIMEOUT_MS).await.ok()?).ok()
+    };
+    let verifier = ChainVerifier(ledger.get_chain_id());
+    let mut answers = stream::iter(transport.list_peers()).map(fetch_header).buffer_unordered(MAX_QUERIES).boxed();
+    while let Some(answer) = answers.next().await {
+        if let Some(CertifiedHeader { header, certificate }) = answer
+            && header.height == trusted.height
+            && header.compute_hash() != trusted.block_hash
+            && header.membership_epoch <= ledger.get_head().tip.registry.membership.epoch
+            && let Some(membership) = read_membership(ledger, header.membership_epoch)?
+            && verify_finality(&membership, &verifier, &header, &certificate).is_ok()
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// Whether peers supply the hash chain from `tip` down to `header`. Gives up after `stall_timeout` without a link.

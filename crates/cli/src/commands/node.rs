@@ -139,7 +139,7 @@ fn wait_for_status(admin: &AdminClient) -> Result<AdminStatus> {
 }
 
 /// Whether the node may lack a block that has changed the membership.
-pub(super) fn is_possibly_behind(status: &AdminStatus) -> bool {
+fn is_possibly_behind(status: &AdminStatus) -> bool {
     let reached_ids = status.connected_validators.iter().copied().chain(status.validator);
     let reached_stake = status.membership.sum_validator_stakes(reached_ids);
     // A validator that needs a rejoin stays in this state after it has fetched every block.

@@ -47,6 +47,8 @@ pub struct RemoteSigner {
     /// The socket of `consensus_stream`, whose lock is held during a request.
     consensus_socket: Mutex<Option<TcpStream>>,
     key_stream: Mutex<Option<BlockingClientStream>>,
+    /// Whether `key_stream` is open, whose lock is held during a request.
+    is_connected: AtomicBool,
     isolation_check: OnceLock<Box<dyn Fn() -> bool + Send + Sync>>,
     loss_handler: OnceLock<Box<dyn Fn() + Send + Sync>>,
     is_busy: AtomicBool,
@@ -64,6 +66,7 @@ impl RemoteSigner {
             consensus_stream: Mutex::default(),
             consensus_socket: Mutex::default(),
             key_stream: Mutex::default(),
+            is_connected: AtomicBool::new(false),
             isolation_check: OnceLock::new(),
             loss_handler: OnceLock::new(),
             is_busy: AtomicBool::new(false),
@@ -117,6 +120,16 @@ impl RemoteSigner {
         self.is_busy.load(Ordering::Relaxed)
     }
 
+    /// False from a failed heartbeat or signature request until the next connection.
+    pub(crate) fn is_connected(&self) -> bool {
+        self.is_connected.load(Ordering::Relaxed)
+    }
+
+    fn send_key_request(&self, request: &KeyRequest) -> Result<SignatureReply> {
+        let mut stream = self.key_stream.lock();
+        exchange_frames(&mut stream, request).inspect_err(|_| self.is_connected.store(false, Ordering::Relaxed))
+    }
+
     fn close_consensus_socket(&self) {
         // Fails only if the connection has ended already.
         drop(self.consensus_socket.lock().take().map(|socket| socket.shutdown(Shutdown::Both)));
@@ -153,11 +166,11 @@ impl RemoteSigner {
     fn send_heartbeat(&self) -> Result<()> {
         let is_isolated = self.isolation_check.get().is_none_or(|is_isolated| is_isolated())
             || self.lacks_trusted_header.load(Ordering::Relaxed);
-        if exchange_frames::<SignatureReply>(&mut self.key_stream.lock(), &KeyRequest::Heartbeat { is_isolated })
-            .is_err()
-        {
+        if self.send_key_request(&KeyRequest::Heartbeat { is_isolated }).is_err() {
             let stream = self.open_stream(Purpose::Key, KEY_TIMEOUT)?;
-            *self.key_stream.lock() = Some(stream);
+            let mut key_stream = self.key_stream.lock();
+            *key_stream = Some(stream);
+            self.is_connected.store(true, Ordering::Relaxed);
             tracing::info!(address = self.config.address, "connected to the signer");
         }
         Ok(())
@@ -170,7 +183,7 @@ impl SigningKey for RemoteSigner {
     }
 
     fn sign_message(&self, message: &[u8]) -> Result<Signature, KeyError> {
-        let reply = exchange_frames::<SignatureReply>(&mut self.key_stream.lock(), &KeyRequest::Sign(message.into()));
+        let reply = self.send_key_request(&KeyRequest::Sign(message.into()));
         let signature = reply.and_then(|reply| reply.context("the reply is empty")?.map_err(anyhow::Error::msg));
         signature.map_err(|error| KeyError(format!("the signer at {} did not sign: {error:#}", self.config.address)))
     }

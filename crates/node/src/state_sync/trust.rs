@@ -128,6 +128,13 @@ pub async fn establish_trust(node: &Arc<Node>, mut ledger: Option<Arc<Ledger>>) 
         if selected.is_some_and(|selected| selected != peers.get_trusted_header()) {
             // Fails if the signer's history has another block at the configured height.
             select_header(node, ledger.as_deref(), true)?;
+            // A state sync above that height leaves only the peers with its block.
+            if let Some((trusted, ledger)) = configured.zip(ledger.as_deref())
+                && has_unconfirmed_header(node)?
+                && qledger_sync::has_conflicting_header(&**node, ledger, trusted).await?
+            {
+                return Err(build_mismatch_error(node, trusted));
+            }
         }
         *node.sync_source.write() = None;
         has_reached_header = true;

@@ -18,7 +18,6 @@ use super::availability::Availability;
 use super::declaration::{build_next_declaration, is_recorded};
 use super::target::select_validators;
 use super::{Arguments, CATCH_UP_TIMEOUT};
-use crate::commands::node::is_possibly_behind;
 use crate::output::print_progress;
 
 /// A node that is slower than this does not delay the swap of the others.
@@ -68,11 +67,11 @@ impl Node {
     }
 
     /// Returns whether the node lists `declaration` within `CONFIRMATION_TIMEOUT`, which it does once its signer has it.
-    /// A node that is behind also lists one whose sequence a later block has used.
+    /// A syncing node also lists one whose sequence a later block has used, even at its peers' height.
     pub fn wait_for_confirmation(&self, declaration: &Declaration) -> bool {
         let deadline = Instant::now() + CONFIRMATION_TIMEOUT;
         let is_confirmed = |status: AdminStatus| {
-            !is_possibly_behind(&status)
+            status.state != NodeState::Syncing
                 && (status.declarations.contains(declaration) || is_recorded(&status.membership, declaration))
         };
         while !self.admin.get_status().is_ok_and(is_confirmed) {

@@ -1,0 +1,36 @@
+"""A validator that is behind must not confirm a swap because its only peer is equally far behind."""
+
+import shutil
+
+from cluster import Cluster
+from polling import wait_for_value
+
+SWAP_COMMAND = "swap --config=nodes/0/node.toml --operator-key=operators/0.key --allow-no-quorum --to={}"
+STALE_NODE = 3
+
+
+def swap_after_disk_loss(cluster: Cluster, has_stale_peer: bool) -> tuple[int, str]:
+    """Return the exit status of a swap of validator 0 to `paged`, and its implementation after it has caught up."""
+    cluster.start_network()
+    cluster.wait_for_blocks(STALE_NODE, 5)
+    if has_stale_peer:
+        cluster.stop_processes(STALE_NODE)
+    for target in ("tree", "flat"):
+        wait_for_value(lambda target=target: cluster.try_command(SWAP_COMMAND.format(target)).returncode == 0, 30)
+        cluster.wait_for_blocks(1, 8)
+    cluster.kill_processes(*cluster.processes)
+    shutil.rmtree(cluster.get_data_directory(0))
+    cluster.start_nodes(0, STALE_NODE)
+    # Validators 0 and 3 have 69% of the stake, which is a supermajority.
+    wait_for_value(lambda: cluster.get_height(0) >= cluster.get_height(STALE_NODE) > 0)
+    exit_status = cluster.try_command(SWAP_COMMAND.format("paged")).returncode
+    cluster.start_nodes(1, 2)
+    cluster.wait_until_voting(*cluster.indexes)
+    cluster.wait_for_blocks(0, 20)
+    return exit_status, cluster.get_status(0, "implementation")
+
+
+def test_bug_974_swap_that_exits_with_0_takes_effect():
+    with Cluster(interval_ms=100) as cluster:
+        exit_status, implementation = swap_after_disk_loss(cluster, has_stale_peer=True)
+        assert exit_status != 0 or implementation == "paged"
