@@ -37,12 +37,14 @@ If this release added the row, its marker could publish the batch id for the nod
 | Read the statements of the added rows' recipients | The first fix. It missed an edit of both accounts. It also skipped a batch of rule version 3, like the shortcut that reopened [bug 880](880-earlier-pay-leaves-senders-unmarked-under-version-3.md) |
 | Refuse every added row in a batch from before rule version 3 | No batch could be corrected before the upgrade, not even on one machine |
 | Read every block since the batch began, on any chain that ran rule version 2 | The cost would never end, and after the upgrade only a proxy or a lying node lets an earlier release add a row |
-| **Read every block through one `max_lifetime` after the upgrade, and the recipients' statements from there on** | Chosen. Blocks show each sender's rejections, which bound its generations, so most transfers need one hash |
+| **Read every block through one `max_lifetime` after the upgrade, and the recipients' statements from there on** | Chosen. Blocks show each sender's rejections, which bound its generations, so most transfers need one hash for each tested occurrence |
 
 An edit of both accounts therefore remains only for a row that an earlier release added after the upgrade, by evading the refusal.
 
 A model tester noticed that each search tested only one occurrence, and so missed an equal row that had settled after the first was rejected. They now test 8 generations of the next 16 too, which doubles the hashes for a statement's transfer (counted).
 A statement shows no rejections, so some limit is necessary.
+Another model tester showed that the block scan skipped only rejected occurrences, and so missed a row that had settled while the first was pending.
+It now tests all 17 occurrences, which takes 17 hashes for most transfers instead of one (counted, not timed).
 
 **Test.** `testing/regressions/test_bug_107_*`. Without the scan, the edits of both accounts were paid. The case of an earlier release that pays the edit is an expected failure.
 

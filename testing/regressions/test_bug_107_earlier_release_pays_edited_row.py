@@ -130,3 +130,14 @@ def test_bug_107_later_reduction_of_the_lifetime_does_not_shorten_the_scan():
         cluster.wait_for_blocks(0, 3)
         assert pay_rows(cluster, "b", [*FIRST_ROWS, (3, 7, 700)]) == 3
         assert pay_rows(cluster, "b", [*FIRST_ROWS, (2, 6, 700), (3, 7, 700)]) == 0
+
+
+def test_bug_107_block_scan_finds_a_later_equal_row_while_the_first_has_no_result():
+    with Cluster("--rule-version=2") as cluster:
+        cluster.start_network()
+        assert pay_rows(cluster, "b", FIRST_ROWS) == 0
+        reference = derive_row_reference(2, 6, 700, 0, occurrence=3)
+        cluster.run_command(f"transfer --from=2 --to=6 --amount=700 --reference={reference}")
+        balance = cluster.get_balance(6)
+        assert pay_rows(cluster, "b", [*FIRST_ROWS, (1, 6, 750)]) == 3
+        assert cluster.get_balance(6) == balance

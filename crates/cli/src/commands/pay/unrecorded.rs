@@ -79,14 +79,14 @@ impl Sender {
         Ok(())
     }
 
-    /// Whether `reference` is that of `row`, or of a later equal row, which can settle although `row` has not.
+    /// Whether `reference` is that of `row`, or of a later equal row, which can settle while `row` is rejected or pending.
     /// `unpaid_count` is at least the number of rejections and cancels of these rows.
     fn is_row_reference(&self, row: RowId, reference: Reference, unpaid_count: u32) -> bool {
-        (0..=unpaid_count.min(MAX_SKIPPED_OCCURRENCES)).any(|skipped_count| {
+        (0..=MAX_SKIPPED_OCCURRENCES).any(|skipped_count| {
             let row = RowId { occurrence: row.occurrence + skipped_count, ..row };
             let limit = if skipped_count == 0 { MAX_GENERATIONS } else { MAX_GENERATIONS_OF_LATER_OCCURRENCE };
             let orders = Order { row, generation: 0, unused_through: None }.list_generations();
-            let mut orders = orders.take(limit.min(unpaid_count - skipped_count + 1) as usize);
+            let mut orders = orders.take(limit.min(unpaid_count + 1) as usize);
             orders.any(|order| order.derive_reference(&self.batch_id) == reference)
         })
     }
@@ -156,7 +156,7 @@ impl Sender {
     ) -> Result<Vec<RowId>> {
         let describe_failure = || format!("cannot search blocks {} to {last_height} for rows", after_height + 1);
         let mut blocks = self.client.stream_blocks(after_height + 1..=last_height);
-        // Each generation follows a rejection or cancel of its sender, so most transfers need one hash instead of 256.
+        // Each generation follows a rejection or cancel of its sender, so most transfers need 17 hashes instead of 256.
         let (mut unpaid_counts, mut rows) = (HashMap::<AccountId, u32>::new(), BTreeMap::new());
         while let Some((header, receipts)) = blocks.try_next().await.with_context(describe_failure)? {
             for receipt in receipts.iter().filter(|receipt| !known_senders.contains(&receipt.from.get())) {
