@@ -1,6 +1,6 @@
 # Bug 943: a restored backup of a longer abandoned branch halts the kept chain
 
-The model-written test of bug 894 showed it. After the fork procedure, one validator was restored from a backup above the kept branch's height, and no block followed.
+**Open in part.** The model-written test of bug 894 showed it. After the fork procedure, one validator was restored from a backup above the kept branch's height, and no block followed.
 
 **Causes.**
 
@@ -13,5 +13,10 @@ Ignoring such votes and evidence at their receivers was rejected by argument: it
 **Test.** `test_bug_894_and_943_*` in `testing/regressions`, seen to fail for each cause, and `test_bug_943_*` in `crates/replica/tests/protocol/double_proposals.rs`.
 
 **Cost** (not measured). Below `resolved_fork_height`, a restarted node finds no double proposal in its stored blocks until its first new block.
+
+**Open.** If the restored validator starts together with the others, the chain still halts. The fix's commit changed the test to restore it into a running network, and a model tester restored the first case.
+On 47d2cf16 no block followed in 4 of 4 runs (observed for 8 to 60 s), of which one started the restored validator 5 s later. `node rejoin` at the three others ended the halt (1 run).
+By reading, G12 makes their records incomplete, because they had seen their own votes of the abandoned branch. They then need a statement of every validator (C18), and one from that branch never counts.
+No fix was tried. The case is an expected failure.
 
 **Limits.** A Byzantine validator that kept the abandoned branch can still send both. The signatures are genuine.

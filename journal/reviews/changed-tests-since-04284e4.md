@@ -205,3 +205,28 @@ All figures are measured, in one run each, on 32 shared cores. The last column s
 | 4, with `nice -n 8` | 254, 255, 232 | 198, 591, 41 ms | 19, 59, 27 ms | 1.1 to 1.7 s; 19 to 22 s |
 
 The limit was exceeded only at a lowered priority. The node then suffers more than the other server, probably because its API threads also read the heavy member's bodies.
+
+## By the sixth tester
+
+It covers b638f47a, 3b9384e0 and b141c0ab..3a291c07. Verdicts are from reading, unless a run is named. No test or defect patch was deleted.
+
+### Weaker, now restored
+- `test_bug_894_and_943_*` | 3b9384e0 restored the backup into a running network, instead of starting all nodes together | WEAKER. The first case still halts the chain (measured). It is back as an expected failure,
+  which excuses only the lack of progress, and bug 943 is a known issue. The commit also marked the test `extended`, so only `test_bug_894_backup_above_*` checks F5 on real nodes in CI
+
+### As strict or stricter
+- `test_bug_894_and_943_*`, the evidence | a new assertion, which allows evidence up to two heights above the kept head | stricter. The restored validators did sign those slots on both branches, and in the passing case the restore follows them
+- `test_bug_894_backup_above_*`, `test_bug_942_*[False]`, `test_bug_944_*[1]` | lost their marks, with the same assertions and timeouts | stricter
+- simulator, `set_link_rate` (bug 971) | reschedules the queued bulk messages | a justified correction. The function's comment already stated this behavior, and it already rescaled the link's free time.
+  No limit, seed or workload changed, each connection keeps its order and window, and a reduced rate now also delays queued messages. The backlog still arrives at once, and now during the load.
+  The earlier model also produced, by accident, a burst of 50 s of traffic with waits of up to 282 ms. No scenario has such a burst now. The reviewer ran neither model
+- `test_observer_serves_reads_and_blames_no_validator` | expects the right balance instead of a refusal | justified by L7. Its polling hides no stale read, because the node has already returned that balance.
+  `test_bug_944_relaying_validator_alone_confirms_nothing` has the refusal and its message
+- `the_scrub_lists_damaged_blocks_and_batches_as_missing` | repeats the deletion | as strict. `update_name` does restore a deleted file that is open. Otherwise the repetition has no effect, and the expected gap and the timeout are the same
+- `test_bug_920_change_is_proposed_only_*` | the peers first announce confirmed clocks | as strict: the same four cases, in which the connection is still the only difference. `test_bug_955_*` has the unready peers
+- history checker, e24722f9 (by the tester of `pay`'s fixes) | see the fifth tester's entry | acceptable, because `docs/api.md` allows the 503. It was as strict as the binary check, but accepted the refusal of a body that the same node had reported as settled (measured)
+- history checker, af2ccd74 | rejects that refusal | stricter. The unit test's disk loss moved to the request's start, because its accepted case had relied on the gap. Its seven rejected cases remain, and a new test has the earlier time
+- chaos recorder | sends `User-Agent` | as strict: it has no assertion on the refusal of earlier clients, which `test_bug_958_*` covers
+- `joiner-recovery-not-relayed.patch`, `sync-ignores-own-transitions.patch` | follow the patched lines | the same defects and expected messages
+- `test_bug_107_*`, `test_bug_937_*`, `test_bug_949_*` | helpers were extracted, and the test of 921 was renamed | as strict, with more cases
+- `test_bug_945_*`, `test_bug_952_*`, and the fixtures of the API, replica, sync, fuzzer and simulator | types, and new fields whose defaults keep the earlier behavior | as strict

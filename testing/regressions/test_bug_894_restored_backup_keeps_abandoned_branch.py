@@ -7,6 +7,7 @@ import pytest
 from cluster import Cluster
 from cluster_operations import build_fork
 from polling import poll_until, wait_for_value
+from regression import check_regression, mark_known_bug
 
 NODE = 3
 
@@ -52,7 +53,8 @@ def test_bug_894_backup_above_the_kept_chain_serves_no_abandoned_block():
 
 
 @pytest.mark.extended("takes a minute")
-def test_bug_894_and_943_longer_abandoned_branch_is_not_served_and_does_not_halt_the_kept_one():
+@pytest.mark.parametrize("is_network_running", [True, pytest.param(False, marks=mark_known_bug(943))])
+def test_bug_894_and_943_longer_abandoned_branch_is_not_served_and_does_not_halt_the_kept_one(is_network_running):
     with Cluster(interval_ms=100) as cluster:
         build_fork(cluster, first_length=200, second_length=10)
         kept_height, fork_height = cluster.get_height(0), cluster.get_height(NODE)
@@ -61,13 +63,14 @@ def test_bug_894_and_943_longer_abandoned_branch_is_not_served_and_does_not_halt
         cluster.configure_nodes({"replica.resolved_fork_height": fork_height + 3})
         cluster.copy_data_directory(NODE, cluster.directory / "abandoned")
         shutil.rmtree(cluster.get_data_directory(NODE))
-        cluster.start_network()
-        cluster.wait_for_blocks(0, 3)
-        cluster.stop_processes(NODE)
-        shutil.rmtree(cluster.get_data_directory(NODE))
+        if is_network_running:
+            cluster.start_network()
+            cluster.wait_for_blocks(0, 3)
+            cluster.stop_processes(NODE)
+            shutil.rmtree(cluster.get_data_directory(NODE))
         shutil.copytree(cluster.directory / "abandoned", cluster.get_data_directory(NODE))
-        cluster.start_nodes(NODE)
-        restore_height = cluster.get_height(0)
+        cluster.start_nodes(*([NODE] if is_network_running else cluster.indexes))
+        restore_height = max(kept_height, cluster.get_height(0))
         paths = [f"/v1/blocks/{kept_height}", f"/v1/blocks/{kept_height}?min_height=1"]
 
         def has_kept_height(height):
@@ -75,7 +78,9 @@ def test_bug_894_and_943_longer_abandoned_branch_is_not_served_and_does_not_halt
                 assert not cluster.get_json(NODE, path), f"{path} was answered from the abandoned branch"
             return cluster.get_height(0) >= height
 
-        assert poll_until(lambda: has_kept_height(restore_height + 30) and cluster.get_json(0, paths[1]), 60)
+        is_served = poll_until(lambda: has_kept_height(restore_height + 30) and cluster.get_json(0, paths[1]), 60)
+        with check_regression():
+            assert is_served
         assert cluster.get_height(0) < fork_height, "the kept branch must be served below resolved_fork_height"
         assert poll_until(lambda: has_kept_height(fork_height + 10), 120)
         # The slots that both branches signed before the procedure can be evidence.
