@@ -7,9 +7,10 @@ A model tester found it. The fix of bug 950 missed this case.
 **Cause.** The command accepted a syncing node at the height of a connected supermajority. That counted the node's own stake, although the node had lost its blocks.
 
 **Fix.** A syncing node confirms no swap. The exit status is 3.
+`node rejoin` refused a replaced key in the same state. It now also waits unless its peers alone have a third of the stake, or are all other validators.
 
-**Options** (by reasoning). Requiring a third of the stake among the peers is not enough, because the reported network height ignores a higher peer with less than a third.
+**Options** (by reasoning). Requiring a third of the stake among the peers is not enough for a swap, because the reported network height ignores a higher peer with less than a third.
 
-**Test.** `testing/regressions/test_bug_974_*`. It failed without the fix.
+**Test.** `testing/regressions/test_bug_974_*`. Both cases failed without the fix.
 
 **Cost** (counted). A swap on a validator that still needs `node rejoin` exits with 3 after 10 s, also if it takes effect later.

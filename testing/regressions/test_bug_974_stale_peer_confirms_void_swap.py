@@ -1,8 +1,9 @@
 """A validator that is behind must not confirm a swap because its only peer is equally far behind."""
 
 import shutil
+import time
 
-from cluster import Cluster
+from cluster import Cluster, finish_command
 from polling import wait_for_value
 
 SWAP_COMMAND = "swap --config=nodes/0/node.toml --operator-key=operators/0.key --allow-no-quorum --to={}"
@@ -34,3 +35,23 @@ def test_bug_974_swap_that_exits_with_0_takes_effect():
     with Cluster(interval_ms=100) as cluster:
         exit_status, implementation = swap_after_disk_loss(cluster, has_stale_peer=True)
         assert exit_status != 0 or implementation == "paged"
+
+
+def test_bug_974_rejoin_waits_for_an_operator_key_that_the_stale_peer_lacks():
+    with Cluster(interval_ms=100) as cluster:
+        cluster.start_network()
+        cluster.wait_for_blocks(STALE_NODE, 5)
+        cluster.stop_processes(STALE_NODE)
+        cluster.run_command("key generate new.key")
+        cluster.record_change("membership propose operator-key 0 new.key")
+        cluster.wait_for_blocks(1, 8)
+        cluster.kill_processes(*cluster.processes)
+        shutil.rmtree(cluster.get_data_directory(0))
+        cluster.start_nodes(0, STALE_NODE)
+        wait_for_value(lambda: cluster.get_height(0) >= cluster.get_height(STALE_NODE) > 0)
+        command = cluster.start_command("node rejoin --config=nodes/0/node.toml --operator-key=new.key")
+        # The command judges its first status within this time.
+        time.sleep(1.5)
+        cluster.start_nodes(1, 2)
+        result = finish_command(command)
+        assert result.returncode == 0, result.stderr

@@ -175,9 +175,9 @@ impl ReplicaSession {
     pub fn publish_status(&mut self) {
         let mut status = self.replica.get_status(read_clocks(self.start_time));
         status.intake_capacity = status.intake_capacity.saturating_sub(self.node.inbox.count_queued_intake() as u64);
-        // C27: the node cannot seal, and soon leaves the mesh, after which it cannot forward either.
-        if self.node.remote_signer.as_ref().is_some_and(|signer| !signer.is_connected()) {
-            status.intake_capacity = 0;
+        // C27: the API must refuse submissions before the node leaves the mesh, and the replica notices only then.
+        if status.validator.is_some() && self.node.remote_signer.as_ref().is_some_and(|signer| !signer.is_connected()) {
+            status.voting_error = Some(qledger_replica::VotingError::SignerUnavailable);
         }
         if status.state != NodeState::Forked
             && self.signer.get_request_age() > Duration::from_millis(qledger_api::STALL_AGE_MS)

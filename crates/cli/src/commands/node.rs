@@ -9,7 +9,7 @@ use clap::ValueEnum;
 use qledger_node::Config;
 use qledger_node::admin::{AdminClient, AdminStatus};
 use qledger_node::key_file::open_key;
-use qledger_quorum::is_supermajority;
+use qledger_quorum::{is_at_least_one_third, is_supermajority};
 use qledger_schema::NodeState;
 use qledger_storage::DataDirectory;
 use qledger_types::{Genesis, PublicKey, Rejoin, Signable, SigningKey};
@@ -142,11 +142,15 @@ fn wait_for_status(admin: &AdminClient) -> Result<AdminStatus> {
 fn is_possibly_behind(status: &AdminStatus) -> bool {
     let reached_ids = status.connected_validators.iter().copied().chain(status.validator);
     let reached_stake = status.membership.sum_validator_stakes(reached_ids);
+    // The node may have lost its own blocks, so every quorum with another validator must include a peer.
+    let peer_stake = status.membership.sum_validator_stakes(status.connected_validators.iter().copied());
+    let total_stake = status.membership.sum_stake();
     // A validator that needs a rejoin stays in this state after it has fetched every block.
     status.state == NodeState::Syncing
         && (status.validator.is_none()
             || status.network_height > status.height
-            || !is_supermajority(reached_stake, status.membership.sum_stake()))
+            || !is_supermajority(reached_stake, total_stake)
+            || (reached_stake < total_stake && !is_at_least_one_third(peer_stake, total_stake)))
 }
 
 /// Waits until the node's membership has both keys, or until its refusal is conclusive.

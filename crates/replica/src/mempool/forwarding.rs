@@ -212,17 +212,20 @@ impl Forwarder {
             .filter_map(|index| {
                 let lane = *lanes.get_active_ids().get(index)?;
                 if Some(lane) == context.validator {
-                    return Some(((None, 0), lane, own_credit));
+                    return Some(((None, None, 0), lane, own_credit));
                 }
-                let round_trip_ms = view.get_round_trip_ms(lane).filter(|_| !self.is_avoided(context, lane))?;
-                let bucket = self.receivers.get(&lane).copied().unwrap_or_default().bucket;
+                let Receiver { avoided_until_ms, bucket } = self.receivers.get(&lane).copied().unwrap_or_default();
+                let avoidance_end_ms = self.is_avoided(context, lane).then_some(avoided_until_ms);
+                // An avoided lane is still better than an own one that cannot seal.
+                let is_usable = avoidance_end_ms.is_none() || sealer.has_signing_failure(context);
+                let round_trip_ms = view.get_round_trip_ms(lane).filter(|_| is_usable)?;
                 let quota = build_bandwidth_quota(pacing.bandwidth_rate / 2);
                 // What an observer sends is routed again, so only its length is limited, and not its bandwidth.
                 let credit = context
                     .validator
                     .map_or(lanes.compute_forward_limit(), |_| bucket.compute_credit(quota, context.now.monotonic_ms));
                 let suspicion_end_ms = self.resends.get_suspicion_end_ms(context.now.monotonic_ms, lane);
-                Some(((suspicion_end_ms, round_trip_ms / REGION_GAP_MS), lane, credit))
+                Some(((avoidance_end_ms, suspicion_end_ms, round_trip_ms / REGION_GAP_MS), lane, credit))
             })
             .filter(|(.., credit)| *credit > 0);
         let candidate_count = pacing.lanes_per_region.saturating_mul(CANDIDATES_PER_LANE);

@@ -277,6 +277,19 @@ fn test_bug_962_validator_forwards_the_transactions_that_its_key_cannot_sign() {
     }
 }
 
+#[test]
+fn test_bug_975_validator_that_cannot_sign_forwards_to_avoided_lanes() {
+    let mut fixture = boot_entry_node(4);
+    fixture.is_key_unavailable = true;
+    fixture.deliver_event(Event::Intake(build_transactions(10)));
+    // Every receiver misses its deadline, and is then avoided for 15 s.
+    (0..600).for_each(|_| fixture.advance_time(10));
+    let receivers: BTreeSet<_> = take_routed(&mut fixture).forwards.into_iter().map(|(lane, _)| lane).collect();
+    assert_eq!(receivers, BTreeSet::from([1, 2, 3]));
+    (0..600).for_each(|_| fixture.advance_time(10));
+    assert!(!take_routed(&mut fixture).forwards.is_empty());
+}
+
 /// Otherwise a crash would lose a batch that peers hold, and the next one would fork the lane.
 #[test]
 fn own_batch_is_sent_only_after_its_sync() {
