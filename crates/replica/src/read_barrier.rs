@@ -7,9 +7,12 @@ mod relay;
 mod tests;
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use qledger_quorum::is_supermajority;
-use qledger_types::{Hash, Height, Message, PublicKey, ReadMessage, RecoveryStatement, Signed, ValidatorId};
+use qledger_types::{
+    Hash, Height, Membership, Message, PublicKey, ReadMessage, RecoveryStatement, Signed, ValidatorId,
+};
 
 use self::answers::Answers;
 use self::ranking::PeerRanking;
@@ -61,6 +64,8 @@ pub(crate) struct ReadBarrier {
     last_sequence: u64,
     /// Oldest first. An answer also counts for all older barriers, so they finish in this order.
     barriers: VecDeque<Barrier>,
+    /// That of the previous step, whose keys have given the answers of `barriers`.
+    membership: Option<Arc<Membership>>,
     ranking: PeerRanking,
     relayed_queries: RelayedQueries,
     /// A validator relays one nonce per observer, and the recovery's has priority.
@@ -79,6 +84,7 @@ impl ReadBarrier {
             has_waiting_reads: false,
             last_sequence: 0,
             barriers: VecDeque::new(),
+            membership: None,
             ranking: PeerRanking::default(),
             relayed_queries: RelayedQueries::new(nonce, secret),
             is_recovering: false,
@@ -159,6 +165,12 @@ impl ReadBarrier {
     /// Must end every step, so that no answer omits a precommit that was sent before it.
     pub fn advance_barriers(&mut self, context: &Context, outbox: &mut Outbox, own_bound: Option<Height>) {
         self.own_bound = own_bound;
+        let current = context.get_membership();
+        if let Some(previous) =
+            self.membership.replace(Arc::clone(current)).filter(|previous| previous.epoch != current.epoch)
+        {
+            self.barriers.iter_mut().for_each(|barrier| barrier.answers.remove_former_keys(&previous, current));
+        }
         self.finish_barriers(context, outbox);
         if self.has_waiting_reads && outbox.timers.poll_timer(Timer::ReadBarrier, self.next_start_ms) {
             self.start_barrier(context, outbox);

@@ -20,6 +20,12 @@ impl Answers {
         *held = held.or(bound);
     }
 
+    /// The answer of a former key does not bound the precommits of its successor.
+    pub fn remove_former_keys(&mut self, previous: &Membership, current: &Membership) {
+        let find_key = |membership: &Membership, id| membership.get_active(id).map(|validator| validator.key);
+        self.0.retain(|id, _| find_key(previous, *id) == find_key(current, *id));
+    }
+
     pub fn has_answer(&self, validator: ValidatorId) -> bool {
         self.0.contains_key(&validator)
     }
