@@ -208,7 +208,7 @@ The limit was exceeded only at a lowered priority. The node then suffers more th
 
 ## By the sixth tester
 
-It covers b638f47a, 3b9384e0 and b141c0ab..3a291c07. Verdicts are from reading, unless a run is named. No test or defect patch was deleted.
+It covers b638f47a, 3b9384e0 and b141c0ab..0cb4b43a. Verdicts are from reading, unless a run is named. No test or defect patch was deleted.
 
 ### Weaker, now restored
 - `test_bug_894_and_943_*` | 3b9384e0 restored the backup into a running network, instead of starting all nodes together | WEAKER. The first case still halts the chain (measured). It is back as an expected failure,
@@ -225,7 +225,8 @@ It covers b638f47a, 3b9384e0 and b141c0ab..3a291c07. Verdicts are from reading, 
 - `the_scrub_lists_damaged_blocks_and_batches_as_missing` | repeats the deletion | as strict. `update_name` does restore a deleted file that is open. Otherwise the repetition has no effect, and the expected gap and the timeout are the same
 - `test_bug_920_change_is_proposed_only_*` | the peers first announce confirmed clocks | as strict: the same four cases, in which the connection is still the only difference. `test_bug_955_*` has the unready peers
 - history checker, e24722f9 (by the tester of `pay`'s fixes) | see the fifth tester's entry | acceptable, because `docs/api.md` allows the 503. It was as strict as the binary check, but accepted the refusal of a body that the same node had reported as settled (measured)
-- history checker, af2ccd74 | rejects that refusal | stricter. The unit test's disk loss moved to the request's start, because its accepted case had relied on the gap. Its seven rejected cases remain, and a new test has the earlier time
+- history checker, af2ccd74 | rejects that refusal | stricter. The unit test's disk loss moved to the request's start, because its accepted case had relied on the gap. Its seven rejected cases remain, and a new test has the earlier time.
+  `random-faults --seed 7101 --seconds 300 --rate 500 --block-interval-ms 50` passed once with it
 - chaos recorder | sends `User-Agent` | as strict: it has no assertion on the refusal of earlier clients, which `test_bug_958_*` covers
 - `joiner-recovery-not-relayed.patch`, `sync-ignores-own-transitions.patch` | follow the patched lines | the same defects and expected messages
 - `test_bug_107_*`, `test_bug_937_*`, `test_bug_949_*` | helpers were extracted, and the test of 921 was renamed | as strict, with more cases
