@@ -14,8 +14,9 @@ A node that has found no usable header reports itself as isolated, so the primar
 - The signer's latest header itself may be finalized only on the failed primary.
 - Yielding the signer alone leaves no failover.
 
-**Limit.** A node that starts with a pruned header while its primary is down still needs a recent `trusted_header`, as any other node does.
+**Open.** A node that starts with a pruned header while its primary is down still needs a recent `trusted_header`, as any other node does.
+A model tester saw the chain stay halted for the 40 s observed (2 of 2 runs). That case is an expected failure.
 
-**Test.** `testing/regressions/test_bug_940_*`. All three cases failed without the fix.
+**Test.** `testing/regressions/test_bug_940_*`. The three fixed cases failed without the fix.
 
 **Cost** (counted). A failover with a pruned header waits 3 s for it. Any other start with a remote signer and an unreached header waits 250 ms more.

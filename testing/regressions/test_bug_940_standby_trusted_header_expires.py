@@ -1,9 +1,12 @@
 """A standby first looks for its `trusted_header` at the failover, when that may be pruned or too old."""
 
+import pytest
+
 from cluster import Cluster
 from cluster_operations import configure_remote_signer, rotate_validator_key
 from polling import wait_for_value
 from process_faults import build_clock_environment
+from regression import check_regression, mark_known_bug
 
 PRIMARY, STANDBY = 0, 4
 
@@ -69,3 +72,15 @@ def test_bug_940_standby_takes_over_after_its_header_exceeds_the_trust_period(mo
         wait_for_value(lambda: "connected to the signer" in cluster.read_log(STANDBY))
         assert cluster.poll_for_blocks(1, 5, 60), cluster.read_log(STANDBY)
         cluster.wait_until_voting(STANDBY)
+
+
+@pytest.mark.extended("takes a minute")
+@mark_known_bug(940)
+def test_bug_940_standby_that_starts_with_a_pruned_header_replaces_a_stopped_primary():
+    with Cluster(interval_ms=50) as cluster:
+        cluster.wait_for_pruning(start_pruning_network(cluster), 1, 2, 3)
+        cluster.stop_processes(PRIMARY)
+        cluster.start_nodes(STANDBY)
+        wait_for_value(lambda: "connected to the signer" in cluster.read_log(STANDBY))
+        with check_regression():
+            assert cluster.poll_for_blocks(1, 5, 40)
