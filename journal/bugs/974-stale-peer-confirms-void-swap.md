@@ -8,6 +8,7 @@ A model tester found it. The fix of bug 950 missed this case.
 
 **Fix.** A syncing node confirms no swap. The exit status is 3.
 `node rejoin` refused a replaced key in the same state. It now also waits unless its peers alone have a third of the stake, or are all other validators.
+The first version of that wait exited with 1 ("needs no rejoin") if the signer recovered by itself meanwhile, which failed the second test in CI. Only the first status now decides that refusal.
 
 **Options** (by reasoning). Requiring a third of the stake among the peers is not enough for a swap, because the reported network height ignores a higher peer with less than a third.
 

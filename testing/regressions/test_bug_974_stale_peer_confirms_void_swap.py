@@ -10,6 +10,10 @@ SWAP_COMMAND = "swap --config=nodes/0/node.toml --operator-key=operators/0.key -
 STALE_NODE = 3
 
 
+def retry_swap(cluster: Cluster, target: str) -> None:
+    wait_for_value(lambda: cluster.try_command(SWAP_COMMAND.format(target)).returncode == 0, 30)
+
+
 def swap_after_disk_loss(cluster: Cluster, has_stale_peer: bool) -> tuple[int, str]:
     """Return the exit status of a swap of validator 0 to `paged`, and its implementation after it has caught up."""
     cluster.start_network()
@@ -17,7 +21,7 @@ def swap_after_disk_loss(cluster: Cluster, has_stale_peer: bool) -> tuple[int, s
     if has_stale_peer:
         cluster.stop_processes(STALE_NODE)
     for target in ("tree", "flat"):
-        wait_for_value(lambda target=target: cluster.try_command(SWAP_COMMAND.format(target)).returncode == 0, 30)
+        retry_swap(cluster, target)
         cluster.wait_for_blocks(1, 8)
     cluster.kill_processes(*cluster.processes)
     shutil.rmtree(cluster.get_data_directory(0))

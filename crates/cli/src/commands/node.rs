@@ -154,8 +154,11 @@ fn is_possibly_behind(status: &AdminStatus) -> bool {
 }
 
 /// Waits until the node's membership has both keys, or until its refusal is conclusive.
-fn wait_for_registered_keys(admin: &AdminClient, operator_key: PublicKey) -> Result<AdminStatus> {
-    let mut status = wait_for_status(admin)?;
+fn wait_for_registered_keys(
+    admin: &AdminClient,
+    mut status: AdminStatus,
+    operator_key: PublicKey,
+) -> Result<AdminStatus> {
     let mut deadline = Instant::now() + REJOIN_TIMEOUT;
     loop {
         let validator = status.validator.and_then(|id| status.membership.get_active(id));
@@ -182,9 +185,12 @@ fn wait_for_registered_keys(admin: &AdminClient, operator_key: PublicKey) -> Res
 /// A permission is for one height and only in the node's memory, so this renews it until it has taken effect.
 fn permit_rejoin(config: &Config, operator_key: &dyn SigningKey) -> Result<()> {
     let admin = AdminClient::new(&config.data_dir);
-    let mut status = wait_for_registered_keys(&admin, operator_key.get_public_key())?;
+    let first_status = wait_for_status(&admin)?;
+    // A signer that recovers by itself while the node catches up is a success.
+    let was_signer_active = first_status.is_signer_active;
+    let mut status = wait_for_registered_keys(&admin, first_status, operator_key.get_public_key())?;
     let validator = status.validator.context("the node is no validator")?;
-    ensure!(!status.is_signer_active, "validator {validator} is not abstaining or recovering, so it needs no rejoin");
+    ensure!(!was_signer_active, "validator {validator} is not abstaining or recovering, so it needs no rejoin");
     let (mut permitted_height, mut deadline) = (None, Instant::now() + REJOIN_TIMEOUT);
     while !status.is_signer_active {
         let height = status.height + 1;
