@@ -93,6 +93,11 @@ impl Lane {
         self.batches.len()
     }
 
+    /// The held batches of all branches, oldest first.
+    pub fn list_batch_hashes(&self) -> Vec<Hash> {
+        self.batches.keys().map(|batch| batch.hash).collect()
+    }
+
     /// The held batches outside the preferred branch, which bounds the steps of [`Self::trace_ancestry`].
     pub fn count_detached_batches(&self) -> usize {
         self.batches.len().saturating_sub(self.preferred_branch.len())

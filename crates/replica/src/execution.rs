@@ -117,6 +117,9 @@ impl Execution {
         outputs: Option<Arc<Outputs>>,
     ) {
         self.executors.record_result(executor, block_hash, result, outputs, context.now.monotonic_ms);
+        if let Some(value) = self.get_primary().and_then(|primary| self.executors.find_value(primary, block_hash)) {
+            self.standing.record_shared_value(value);
+        }
     }
 
     pub fn record_check(&mut self, executor: ExecutorId, value: &Value, violation: Option<String>) {

@@ -28,7 +28,7 @@ use self::fetching::{Fetches, HeadOrigin};
 use self::forwarding::Forwarder;
 use self::isolation::{Isolation, MAX_RETURN_MS};
 use self::pacing::Pacing;
-use self::repair::Repair;
+use self::repair::{GapTimeout, Repair};
 use self::sealing::Sealer;
 use self::takeover::Takeovers;
 use crate::Effect;
@@ -74,6 +74,7 @@ pub(crate) struct Mempool {
     sealer: Sealer,
     fetches: Fetches,
     repair: Option<Repair>,
+    gap_timeout: GapTimeout,
     takeovers: Takeovers,
     cuts: Cuts,
     quota_reports: QuotaReports,
@@ -111,6 +112,7 @@ impl Mempool {
             sealer: Sealer::default(),
             fetches: Fetches::default(),
             repair: Some(Repair::default()),
+            gap_timeout: GapTimeout::default(),
             takeovers: Takeovers::new(context, batches),
             cuts: Cuts::default(),
             quota_reports: QuotaReports::default(),
@@ -540,6 +542,9 @@ impl Mempool {
         self.cuts.send_report(view, outbox, round, proposers);
 
         let own_lane = self.lanes.get_lane(lane).expect("every validator has a lane");
+        if is_caught_up {
+            self.gap_timeout.resubmit_detached_batches(outbox, own_lane);
+        }
         let has_backlog = own_lane.get_batch_count() > 0;
         // No later batch may follow to reveal that a relay dropped the last one.
         if std::mem::take(&mut self.must_send_head) && has_backlog {

@@ -142,6 +142,7 @@ impl World {
         }
         if !batches.is_empty() {
             delay_ms += self.nodes[node].execution_delay_ms;
+            delay_ms += self.implementation_delays_ms.get(&executor.implementation).unwrap_or(&0);
             self.coverage.add_count(Counter::SlowExecution, self.nodes[node].execution_delay_ms > 0);
         }
         let block_hash = request.block_hash;

@@ -1,6 +1,8 @@
 //! Injects the scenario's network, process and disk faults until the heal time.
 
-use qledger_types::Phase;
+use qledger_replica::Event;
+use qledger_types::testing::derive_validator_key;
+use qledger_types::{Evidence, Hash, Operation, Phase, Proposal, Signable, ValidatorId};
 
 use crate::disk::Disk;
 use crate::network::Impairment;
@@ -159,12 +161,25 @@ impl World {
             ScriptedFault::StartSharedBug => self.has_shared_bug = true,
             ScriptedFault::PatchSharedBug => self.patch_shared_bug(),
             ScriptedFault::SetExecutionDelay { node, delay_ms } => self.nodes[node].execution_delay_ms = delay_ms,
+            ScriptedFault::SetImplementationDelay { implementation, delay_ms } => {
+                self.implementation_delays_ms.insert(implementation, delay_ms);
+            }
+            ScriptedFault::SubmitDoubleProposal { node, proposer } => self.submit_double_proposal(node, proposer),
             ScriptedFault::Swap { validator, implementation } => self.swap_validator(validator, implementation),
             ScriptedFault::SendSmallBatches { node } => self.start_small_lane(node),
             ScriptedFault::DamageBatches { node } => self.damage_batches(node),
             ScriptedFault::MoveSigner { to_standby, detection_ms } => self.move_signer(to_standby, detection_ms),
             ScriptedFault::StartJoin { absent_node } => self.start_join(absent_node),
         }
+    }
+
+    fn submit_double_proposal(&mut self, node: NodeIndex, proposer: ValidatorId) {
+        let [first, second] = [1, 2].map(|byte| {
+            let proposal = Proposal { height: 1, round: 0, proposer, block_hash: Hash([byte; 32]) };
+            Box::new(proposal.sign(&self.chain_id, &derive_validator_key(proposer)))
+        });
+        let evidence = Operation::Evidence(Evidence::DoubleProposal { first, second });
+        self.schedule_event(node, 1, Event::SubmitOperation(evidence));
     }
 
     fn list_crossing_links(&self, nodes: &[NodeIndex]) -> Vec<(NodeIndex, NodeIndex)> {

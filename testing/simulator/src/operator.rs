@@ -215,7 +215,8 @@ impl World {
         self.install_keys();
         self.advance_join();
         if self.is_healed() {
-            self.move_signer(false, SIGNER_TIMEOUT_MS);
+            self.is_failover_requested &= self.has_standby_only_evidence();
+            self.move_signer(self.is_failover_requested, SIGNER_TIMEOUT_MS);
             self.repair_network();
         }
         for (validator, declaration) in self.operator.declarations.clone() {

@@ -16,7 +16,8 @@ impl World {
     /// Returns whether the run is complete, and fails if it is not by the timeout.
     pub fn check_progress(&mut self) -> Checked<bool> {
         let healed_height = *self.healed_height.get_or_insert(self.checker.get_tip().height);
-        let Some(condition) = self.find_unmet_condition(healed_height) else {
+        let Some(condition) = self.find_unmet_condition(healed_height).or_else(|| self.poll_unrecorded_offense())
+        else {
             self.coverage.add_count(Counter::ProgressDespiteByzantine, self.adversary.is_active());
             self.coverage.add_count(Counter::ProgressDespiteBug, self.get_faulty_implementation().is_some());
             return self.check_finalized_batches().map(|()| true);
@@ -44,6 +45,14 @@ impl World {
         })
     }
 
+    /// A standby without the signer has no peers, so its operator fails over if only it holds an offender's evidence.
+    /// Call this only once all other conditions hold, so that the failover cannot conceal a stalled primary.
+    fn poll_unrecorded_offense(&mut self) -> Option<String> {
+        self.is_failover_requested |= self.has_standby_only_evidence();
+        let (_, proposal) = self.vote_checker.list_unrecorded_offenses(self.checker.get_membership()).next()?;
+        Some(format!("P5: the evidence against {proposal:?} is not recorded"))
+    }
+
     fn find_unmet_condition(&self, healed_height: Height) -> Option<String> {
         let height = self.checker.get_tip().height;
         if height < healed_height + REQUIRED_BLOCK_COUNT {
@@ -56,9 +65,6 @@ impl World {
         }
         if let Some((reference, node)) = self.clients.find_pending() {
             return Some(format!("transaction {reference} submitted to node {node} has no result"));
-        }
-        if let Some(proposal) = self.vote_checker.find_unrecorded_offense(self.checker.get_membership()) {
-            return Some(format!("P5: the evidence against {proposal:?} is not recorded"));
         }
         if self.has_pending_join() {
             return Some("no block has followed the addition of the joiner".into());

@@ -197,6 +197,16 @@ pub enum ScriptedFault {
         node: usize,
         delay_ms: u64,
     },
+    /// Like `SetExecutionDelay`, for one implementation on every node.
+    SetImplementationDelay {
+        implementation: ImplementationId,
+        delay_ms: u64,
+    },
+    /// Only `node` learns that the Byzantine `proposer` has signed two proposals for round 0 of height 1.
+    SubmitDoubleProposal {
+        node: usize,
+        proposer: ValidatorId,
+    },
     /// The validator's operator declares it, unless that would leave no quorum.
     Swap {
         validator: ValidatorId,

@@ -22,6 +22,13 @@ impl World {
         self.get_standby_pair().is_some_and(|[_, standby]| node == standby)
     }
 
+    /// Whether the standby is the only honest node with unrecorded evidence against some proposer.
+    pub fn has_standby_only_evidence(&self) -> bool {
+        let offenses = self.vote_checker.list_unrecorded_offenses(self.checker.get_membership());
+        let (at_standby, at_others): (Vec<_>, Vec<_>) = offenses.partition(|(node, _)| self.is_standby(*node));
+        at_standby.iter().any(|(_, offense)| at_others.iter().all(|(_, other)| other.proposer != offense.proposer))
+    }
+
     /// N3: whether `peer` still serves the other process with the key of `node`.
     pub fn is_key_in_use(&self, node: NodeIndex, peer: NodeIndex) -> bool {
         let pair = self.get_standby_pair().filter(|pair| pair.contains(&node));

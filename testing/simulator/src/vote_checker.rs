@@ -101,8 +101,11 @@ impl VoteChecker {
         self.signed_heights.get(&validator).copied().unwrap_or(0)
     }
 
-    pub fn find_unrecorded_offense(&self, membership: &Membership) -> Option<&Proposal> {
-        self.stored_offenses.values().flatten().find(|proposal| !is_recorded(membership, proposal))
+    /// Each with the node that has stored its evidence.
+    pub fn list_unrecorded_offenses(&self, membership: &Membership) -> impl Iterator<Item = (NodeIndex, Proposal)> {
+        let stored =
+            self.stored_offenses.iter().flat_map(|(node, offenses)| offenses.iter().map(|offense| (*node, *offense)));
+        stored.filter(|(_, proposal)| !is_recorded(membership, proposal))
     }
 
     /// Whether the block has a prevote quorum, with any result.

@@ -52,6 +52,7 @@ pub struct World {
     pub rng: Rng,
     pub now_ms: u64,
     pub has_shared_bug: bool,
+    pub implementation_delays_ms: BTreeMap<qledger_types::ImplementationId, u64>,
     pub genesis: Genesis,
     pub chain_id: Hash,
     pub verifier: Arc<MemoizingVerifier>,
@@ -71,6 +72,8 @@ pub struct World {
     pub coverage: Coverage,
     /// The height of the chain at the heal time.
     pub healed_height: Option<Height>,
+    /// After the heal time, the signer serves the standby only while this is set.
+    pub is_failover_requested: bool,
     pub is_traced: bool,
     tasks: BTreeMap<u64, VecDeque<Task>>,
     digest: FxHasher,
@@ -112,6 +115,7 @@ impl World {
             rng,
             now_ms: 0,
             has_shared_bug: false,
+            implementation_delays_ms: BTreeMap::new(),
             chain_id,
             verifier: Arc::new(MemoizingVerifier::new(chain_id)),
             network: Network::new(nodes.len()),
@@ -127,6 +131,7 @@ impl World {
             vote_checker: VoteChecker::default(),
             coverage: Coverage::default(),
             healed_height: None,
+            is_failover_requested: false,
             is_traced,
             tasks: BTreeMap::new(),
             digest: FxHasher::default(),

@@ -116,3 +116,18 @@ fn test_bug_893_round_waits_for_a_slow_validator_that_has_swapped() {
     });
     assert!(coverage.get_count(Counter::FinalizedBlocks) >= 4 * 20, "{coverage:?}");
 }
+
+/// The standby, node 4, is the only witness, and its messages are lost until after the failback at the heal time.
+#[test]
+fn test_bug_988_evidence_of_a_standby_is_recorded_after_the_next_failover() {
+    let coverage = run_schedules(8, |scenario| {
+        (scenario.standby_validator, scenario.byzantine, scenario.heal_ms) = (Some(3), [2].into(), 12_000);
+        scenario.script = vec![
+            (2000, ScriptedFault::MoveSigner { to_standby: true, detection_ms: 1 }),
+            (9000, ScriptedFault::DropMessages { senders: vec![4], receivers: vec![0, 1, 2], duration_ms: 7500 }),
+            (10_000, ScriptedFault::SubmitDoubleProposal { node: 4, proposer: 2 }),
+        ];
+    });
+    assert_eq!(coverage.get_count(Counter::DoubleProposalRecorded), 8);
+    assert_eq!(coverage.get_count(Counter::SignerMoved), 4 * 8);
+}

@@ -101,3 +101,20 @@ fn test_bug_702_large_network_finalizes_on_standing_votes() {
     let [block_count] = count_events(&scenario, [Counter::FinalizedOnStandingVotes]);
     assert!(block_count >= 2, "{block_count} blocks were finalized on standing votes");
 }
+
+/// The majority swaps because its correct executor is slow. Then another implementation fails, so that standing votes no
+/// longer count, and each round ends before the registered implementation has a result.
+#[test]
+fn test_bug_986_result_of_an_earlier_round_ends_the_standing_swap() {
+    for (seed, implementation) in (0..).zip(1..4) {
+        let bug = ExecutorBug { implementation, kind: BugKind::Crash, start_ms: 19_000 };
+        let scenario = Scenario {
+            bug: Some(bug),
+            script: vec![(2000, ScriptedFault::SetImplementationDelay { implementation: 0, delay_ms: 4800 })],
+            has_permanent_faults: true,
+            ..build_scenario(seed, bug.kind)
+        };
+        let counts = count_events(&scenario, [Counter::FinalizedOnStandingVotes, Counter::StandingSwapEnded]);
+        assert!(counts.iter().all(|count| *count >= 2), "implementation {implementation}: {counts:?}");
+    }
+}

@@ -350,6 +350,11 @@ impl Executors {
         Some(Value { block_hash, result: self.processes.get(&implementation)?.find_execution(&block_hash)?.result })
     }
 
+    pub fn list_values(&self, implementation: ImplementationId) -> impl Iterator<Item = Value> {
+        let executions = self.processes.get(&implementation).into_iter().flat_map(|process| &process.executions);
+        executions.map(|execution| Value { block_hash: execution.block_hash, result: execution.result })
+    }
+
     /// Makes `primary` the primary. A warm cross-check is promoted without an import, and the old primary stops.
     pub fn set_primary(&mut self, primary: Option<ImplementationId>, membership: &Membership, outbox: &mut Outbox) {
         if self.primary != primary {

@@ -1,5 +1,7 @@
 //! Standing swaps (SW2). This decides only when to cast standing votes; the quorum rule decides whether they count.
 
+use std::collections::{BTreeSet, VecDeque};
+
 use qledger_consensus::VoteKeeper;
 use qledger_quorum::{Voter, list_agreeing_by_registry, permits_standing_vote, verify_declared_implementation};
 use qledger_types::{
@@ -11,6 +13,9 @@ use super::Execution;
 use crate::context::Context;
 use crate::outbox::Outbox;
 use crate::{ExecutorState, Report, StandingSwap, Timer};
+
+/// Covers the rounds of 100 s at their minimum duration (C14), which exceeds an executor's timeout for such a block.
+const MAX_SHARED_VALUES: usize = 1024;
 
 impl StandingSwap {
     /// Signs for every implementation, because the warm cross-check changes with the membership.
@@ -38,6 +43,20 @@ pub(super) struct StandingState {
     active: Option<Signed<Declaration>>,
     /// When a cross-check first had a result at this height that the primary lacked.
     dispute_start_ms: Option<u64>,
+    /// What the new primary and other implementations have computed at this height since the swap began, oldest first.
+    /// The old primary may be many rounds slower, and each round has another block hash (C7).
+    shared_values: VecDeque<Value>,
+}
+
+impl StandingState {
+    pub fn record_shared_value(&mut self, value: Value) {
+        if self.active.is_some() && !self.shared_values.contains(&value) {
+            if self.shared_values.len() == MAX_SHARED_VALUES {
+                self.shared_values.pop_front();
+            }
+            self.shared_values.push_back(value);
+        }
+    }
 }
 
 /// The implementations that agree on `value` in the current round's prevotes.
@@ -75,10 +94,10 @@ impl Execution {
         let previous = std::mem::take(&mut self.standing);
         let active =
             previous.active.filter(|active| previous.registered == registered && declarations.contains(active));
-        self.standing = StandingState { declarations, registered, active, dispute_start_ms: None };
+        self.standing = StandingState { declarations, registered, active, ..StandingState::default() };
     }
 
-    /// Begins or ends the standing swap, by the results and prevotes for the current round's proposal.
+    /// Begins or ends the standing swap, by the results and prevotes of the current height.
     pub fn advance_standing_swap(&mut self, context: &Context, outbox: &mut Outbox, votes: &VoteKeeper) {
         if self.get_own_declaration(context).is_some() {
             self.standing.active = None;
@@ -94,6 +113,20 @@ impl Execution {
                 }
             } else if self.is_registered_result_shared(votes, proposal.block_hash) {
                 self.end_standing_swap_from(outbox, self.standing.registered);
+            }
+        }
+    }
+
+    /// Call this before the node leaves the current round of `votes`.
+    pub fn record_agreed_prevotes(&mut self, votes: &VoteKeeper) {
+        if self.standing.active.is_none() {
+            return;
+        }
+        for choice in BTreeSet::from_iter(votes.list_current_prevotes().map(|vote| vote.choice)) {
+            if let Choice::Value(value) = choice
+                && list_agreeing_prevoters(votes, value).contains_other_than(self.standing.registered)
+            {
+                self.standing.record_shared_value(value);
             }
         }
     }
@@ -125,20 +158,18 @@ impl Execution {
     /// Whether no certificate has contradicted it, and the primary or another implementation shares its result.
     fn is_registered_result_shared(&self, votes: &VoteKeeper, block_hash: Hash) -> bool {
         let registered = self.standing.registered;
+        let is_prevoted = |value| list_agreeing_prevoters(votes, value).contains_other_than(registered);
+        let was_shared = |value| self.standing.active.is_some() && self.standing.shared_values.contains(&value);
         !self.executors.was_contradicted(registered)
-            && self.executors.find_value(registered, block_hash).is_some_and(|value| {
-                self.get_primary()
-                    .filter(|id| *id != registered)
-                    .and_then(|primary| self.executors.find_value(primary, block_hash))
-                    == Some(value)
-                    || list_agreeing_prevoters(votes, value).contains_other_than(registered)
-            })
+            && (self.executors.find_value(registered, block_hash).is_some_and(is_prevoted)
+                || self.executors.list_values(registered).any(was_shared))
     }
 
     /// Call this after [`Self::finalize_value`]. The first standing votes end a halt, and the remaining validators of
     /// the faulty implementation would otherwise stay diverged.
     pub fn finalize_standing_swap(&mut self, context: &Context, outbox: &mut Outbox, certificate: &Certificate) {
         self.standing.dispute_start_ms = None;
+        self.standing.shared_values.clear();
         if !self.is_diverged() || self.get_vote_declaration(context).is_some() {
             return;
         }
@@ -157,6 +188,7 @@ impl Execution {
     pub(super) fn begin_standing_swap(&mut self, outbox: &mut Outbox, declaration: Signed<Declaration>) {
         let target = Some(declaration.implementation);
         self.standing.active = Some(declaration);
+        self.standing.shared_values.clear();
         self.executors.promote_executor(target);
         self.request_plan();
         outbox.push_report(Report::StandingSwap { target });

@@ -1,12 +1,16 @@
 //! Delays sealing while the owner fetches batches that its own lane has lost, because a new batch would fork it (C30).
+//! If the gap remains, the owner resubmits the batches above it.
 
+use qledger_mempool::Lane;
 use qledger_types::LaneTip;
 
-use crate::Timer;
 use crate::outbox::Outbox;
+use crate::{Effect, Timer};
 
 /// Sealing resumes once the fetch has not moved the lane's head for this long. A peer can invent a missing batch.
 const PROGRESS_TIMEOUT_MS: u64 = 5000;
+/// Exceeds [`PROGRESS_TIMEOUT_MS`], so that a lane with intake forks first, and resubmits only once, as orphans.
+const RESUBMISSION_TIMEOUT_MS: u64 = 2 * PROGRESS_TIMEOUT_MS;
 
 /// Exists from a start or a loss of own batches until the next seal.
 #[derive(Default)]
@@ -22,5 +26,28 @@ impl Repair {
         let (_, deadline_ms) =
             *self.wait.get_or_insert_with(|| (head, outbox.timers.start_timer(Timer::Seal, PROGRESS_TIMEOUT_MS)));
         !outbox.timers.poll_timer(Timer::Seal, deadline_ms)
+    }
+}
+
+/// Detects that the own lane holds batches of which none extends its finalized tip. No block can include them, and none
+/// orphans them until the owner seals again.
+#[derive(Default)]
+pub(super) struct GapTimeout {
+    deadline_ms: Option<u64>,
+    has_resubmitted: bool,
+}
+
+impl GapTimeout {
+    /// Resubmits the batches of `own_lane` once per gap. They stay in the lane, because a peer may still fill the gap.
+    pub fn resubmit_detached_batches(&mut self, outbox: &mut Outbox, own_lane: &Lane) {
+        if own_lane.get_batch_count() == 0 || own_lane.get_head() != own_lane.get_finalized() {
+            *self = Self::default();
+            return;
+        }
+        let start_timer = || outbox.timers.start_timer(Timer::Seal, RESUBMISSION_TIMEOUT_MS);
+        let deadline_ms = *self.deadline_ms.get_or_insert_with(start_timer);
+        if outbox.timers.poll_timer(Timer::Seal, deadline_ms) && !std::mem::replace(&mut self.has_resubmitted, true) {
+            outbox.push_effect(Effect::ResubmitBatches(own_lane.list_batch_hashes()));
+        }
     }
 }

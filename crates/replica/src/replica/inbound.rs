@@ -268,13 +268,10 @@ impl Replica {
         // A validator that lags at every height sends only late votes, and its swap must still be recorded.
         if let Some(declaration) = vote.declaration.as_ref().filter(|_| vote.height < context.get_height())
             && self.evidence.is_new_declaration(context, declaration)
+            // A failure is no invalid input: a block may have replaced the validator's or the operator's key since.
+            && verify_vote(context.get_membership(), &*context.verifier, &vote).is_ok()
         {
-            match verify_vote(context.get_membership(), &*context.verifier, &vote) {
-                Ok(()) => self.evidence.record_declaration(context, declaration.clone()),
-                // An honest relay may hold a vote of a key that has been rotated since.
-                Err(_) if vote.validator != sender => {}
-                Err(error) => return Err(error.into()),
-            }
+            self.evidence.record_declaration(context, declaration.clone());
         }
         self.consensus.receive_vote(context, sender, vote)
     }

@@ -131,6 +131,7 @@ impl Replica {
 
     fn enter_round(&mut self, certificate: Arc<RoundCertificate>) {
         self.contradictions.record_failed_round(&self.consensus.summarize_current_votes());
+        self.execution.record_agreed_prevotes(self.consensus.get_votes());
         let environment =
             RoundEnvironment { context: &self.context, execution: &self.execution, mempool: &self.mempool };
         if let Some((value, support)) =

@@ -187,3 +187,30 @@ fn test_bug_918_owner_keeps_a_batch_that_a_block_may_include() {
     });
     assert_eq!(resubmitted.concat(), [lane[0].compute_hash()]);
 }
+
+/// The owner has lost the first of its three batches, and has no intake with which it would fork its lane.
+#[test]
+fn test_bug_987_owner_resubmits_the_batches_above_a_gap_that_no_peer_fills() {
+    let lane = build_lane();
+    let hashes = lane.each_ref().map(|batch| batch.compute_hash());
+    for (is_restarted, is_gap_filled) in [(false, false), (true, false), (false, true), (true, true)] {
+        let batches = Vec::from_iter(lane.iter().skip(is_restarted.into()).map(|batch| batch.get_header().content));
+        let mut fixture = Fixture::boot_validator(OWNER, Options { batches, ..Options::default() });
+        fixture.complete_recovery();
+        fixture.deliver_event(Event::BatchesLost(vec![hashes[0]]));
+        fixture.advance_time(9000);
+        if is_gap_filled {
+            fixture.deliver_message(1, Message::Batch(Arc::clone(&lane[0])));
+        }
+        fixture.advance_time(60_000);
+        let resubmitted = fixture.take_effects(|effect| match effect {
+            Effect::ResubmitBatches(batches) => Some(batches),
+            _ => None,
+        });
+        assert_eq!(
+            resubmitted.concat(),
+            if is_gap_filled { &[] } else { &hashes[1..] },
+            "is_restarted: {is_restarted}"
+        );
+    }
+}

@@ -319,3 +319,21 @@ fn test_bug_966_late_own_vote_does_not_make_a_void_declaration_pending() {
     assert!(fixture.take_votes().iter().any(|vote| vote.height == 1 && vote.declaration.is_some()));
     assert_eq!(fixture.get_status().declarations, []);
 }
+
+#[test]
+fn test_bug_989_late_vote_with_a_voided_declaration_is_no_invalid_input() {
+    let mut fixture = Fixture::boot_validator(1, Options::default());
+    fixture.deliver_vote(build_nil_prevote(2, 1).sign(&CHAIN_ID, &derive_validator_key(2)));
+    record_replacement(&mut fixture);
+    let vote = Vote { declaration: Some(sign_swap_of_validator_3(3)), ..build_nil_prevote(3, 1) };
+    // The membership of the vote's height still rejects a wrong signature.
+    for (key_id, expected_rejection_count) in [(99, 1), (3, 0)] {
+        fixture.deliver_vote(vote.clone().sign(&CHAIN_ID, &derive_validator_key(key_id)));
+        let reasons = fixture.take_effects(|effect| match effect {
+            Effect::Report(qledger_replica::Report::InvalidInput { reason, .. }) => Some(reason),
+            _ => None,
+        });
+        assert_eq!(reasons.len(), expected_rejection_count, "{reasons:?}");
+        assert_eq!(fixture.get_status().declarations, []);
+    }
+}
