@@ -16,4 +16,5 @@ To compare the two results that each executor keeps covers one round of delay, a
 
 **Test.** `test_bug_986_result_of_an_earlier_round_ends_the_standing_swap` in `testing/simulator/tests/standing_swaps.rs`. It halted without the fix.
 
-**Cost** (counted). At most 128 KiB per node, during a standing swap.
+**Cost** (counted). At most 128 KiB per node, during a standing swap. At a height that outlasts one execution by a slow, correct primary, the swap now ends even if standing votes would count.
+The node then waits for that executor, or for `after_ms` again (not measured).
