@@ -7,10 +7,11 @@ import uuid
 from api_node import encode_batch
 from cluster import Cluster
 from cluster_clients import OUTCOMES, create_genesis_sender, settle_transactions
+from cluster_operations import start_network_in_the_past
 from polling import poll_until, wait_for_value
 from process_faults import build_clock_environment
 from qledger import Transfer
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 PAYEE, PRUNING_NODE = 9, 3
 LIST_HEADER_BYTES = 56
@@ -43,7 +44,6 @@ def test_bug_912_order_from_before_a_clock_jump_is_refused():
         assert wait_for_value(lambda: submit_without_waiver(reference)) == "refused"
 
 
-@mark_known_bug(912)
 def test_bug_912_node_that_syncs_during_a_clock_jump_pays_no_order_again():
     with Cluster("--max-lifetime-ms=10000", interval_ms=50) as cluster:
         offset_path = cluster.directory / "offset"
@@ -70,3 +70,32 @@ def test_bug_912_node_that_syncs_during_a_clock_jump_pays_no_order_again():
         cluster.wait_until_voting(PRUNING_NODE)
         with check_regression():
             assert not poll_until(lambda: submit_without_waiver() == "settled", 10)
+
+
+def test_bug_912_node_that_syncs_after_a_halt_fetches_the_earlier_payment_ids():
+    with Cluster("--max-lifetime-ms=10000", interval_ms=50) as cluster:
+        cluster.configure_nodes({"storage.checkpoint_interval": 8})
+        start_network_in_the_past(cluster)
+        sender, reference = create_genesis_sender(cluster, 1), uuid.uuid4().bytes
+
+        def sign_order(reference):
+            return sender.sign_transaction(cluster.get_height(), Transfer(PAYEE, 100), 150, reference=reference)
+
+        def submit_without_waiver(reference):
+            request = encode_batch(sender.chain_id, [sign_order(reference).data])
+            status, body = cluster.send_request(3, "/v1/transactions/batch?wait_ms=10000", request)
+            return OUTCOMES[body[LIST_HEADER_BYTES]] if status == 200 else None
+
+        cluster.wait_for_height(200, 0)
+        cluster.wait_for_height(settle_transactions(cluster, 0, [sign_order(reference)]) + 440, 0)
+        cluster.stop_processes(*cluster.indexes)
+        cluster.start_network()
+        cluster.wait_for_blocks(0, 32)
+        cluster.stop_processes(3)
+        shutil.rmtree(cluster.get_data_directory(3))
+        for _ in "state sync", "restart":
+            cluster.start_nodes(3)
+            wait_for_value(lambda: submit_without_waiver(uuid.uuid4().bytes) == "settled")
+            with check_regression():
+                assert wait_for_value(lambda: submit_without_waiver(reference)) in ("refused", "duplicate")
+            cluster.stop_processes(3)

@@ -28,7 +28,7 @@ pub struct StorageSettings {
     /// The delay before each pass of the scrub. Only tests change it.
     #[serde(skip)]
     pub scrub_interval_ms: u64,
-    /// The least age of a deleted payment id, measured without a wall clock. Only tests change it.
+    /// The chain's running time after which admission no longer needs a payment id. Only tests change it.
     #[serde(skip)]
     pub min_payment_age_ms: u64,
 }

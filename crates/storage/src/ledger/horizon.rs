@@ -1,7 +1,7 @@
-//! Which blocks are a day old. Block times alone do not show it, because they jump with a quorum's clocks.
+//! Which blocks are a day old. A jump of a quorum's clocks leaves the same block times as a halt, so neither counts.
 
-use std::collections::VecDeque;
-use std::time::{Duration, Instant, UNIX_EPOCH};
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use qledger_types::Height;
@@ -9,98 +9,76 @@ use qledger_types::Height;
 use super::{PAYMENT_HORIZON_MS, Shared};
 use crate::error::Result;
 
-/// For each `min_payment_age_ms`.
-const HEAD_SAMPLE_COUNT: u32 = 256;
-
-#[derive(Clone, Copy, Default)]
-struct BlockTime {
-    height: Height,
-    time_ms: u64,
-}
+/// The most that the interval between two consecutive blocks adds to the chain's running time.
+const MAX_COUNTED_INTERVAL_MS: u64 = 60_000;
 
 #[derive(Default)]
 pub(super) struct Horizon {
-    /// The highest block that was found to be a day old. That can become false when the clock is corrected.
-    block: Mutex<BlockTime>,
-    head_samples: Mutex<HeadSamples>,
-}
-
-/// Past heights of the head, by the monotonic clock. Ascending.
-#[derive(Default)]
-struct HeadSamples(VecDeque<(Instant, Height)>);
-
-impl HeadSamples {
-    /// Records `height`, and returns one that the head had reached `age` before `now`, or 0.
-    fn advance_head(&mut self, now: Instant, height: Height, age: Duration) -> Height {
-        if self.0.back().is_none_or(|(time, _)| now - *time >= age / HEAD_SAMPLE_COUNT) {
-            self.0.push_back((now, height));
-        }
-        let aged_count = self.0.partition_point(|(time, _)| now - *time >= age);
-        self.0.drain(..aged_count.saturating_sub(1));
-        if aged_count > 0 { self.0[0].1 } else { 0 }
-    }
+    /// The highest block that was found to be a day old.
+    height: AtomicU64,
+    /// The block times that bisection has read in the last day of running time: about two for each minute, and at most
+    /// 64 for each longer interval.
+    block_times: Mutex<BTreeMap<Height, u64>>,
 }
 
 impl Shared {
-    /// The highest block that is a day old without any wall clock: by this ledger's uptime, or by the block interval.
-    fn compute_aged_height(&self) -> Height {
-        let (tip, age_ms) = (&self.get_head().tip, self.stores.options.settings.min_payment_age_ms);
-        let height_count = age_ms.div_ceil(tip.registry.membership.parameters.block_interval_ms.into());
-        let mut samples = self.horizon.head_samples.lock();
-        let sampled_height = samples.advance_head(Instant::now(), tip.height, Duration::from_millis(age_ms));
-        sampled_height.max(tip.height.saturating_sub(height_count))
+    fn read_block_time(&self, height: Height) -> Result<Option<u64>> {
+        match self.get_block_summary(height)? {
+            Some(summary) => Ok(Some(summary.block.header.time_ms)),
+            None => self.read_pruned_time(height),
+        }
     }
 
-    /// By the head's time, and by a second measure.
-    fn is_day_old(&self, BlockTime { height, time_ms }: BlockTime) -> bool {
+    /// Whether the head's time is [`PAYMENT_HORIZON_MS`] after that of `height`. False if that block is unknown.
+    pub(super) fn is_day_before_head(&self, height: Height) -> Result<bool> {
         let head_time_ms = self.get_head().certified.as_ref().map_or(0, |certified| certified.header.time_ms);
-        let clock_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-        let is_old_at = |now_ms: u64| now_ms.saturating_sub(time_ms) >= PAYMENT_HORIZON_MS;
-        is_old_at(head_time_ms) && (is_old_at(clock_ms) || height <= self.compute_aged_height())
+        let time_ms = self.read_block_time(height)?;
+        Ok(time_ms.is_some_and(|time_ms| head_time_ms.saturating_sub(time_ms) >= PAYMENT_HORIZON_MS))
     }
 
-    fn compute_horizon_height(&self) -> Height {
-        let block = *self.horizon.block.lock();
-        if self.is_day_old(block) { block.height } else { 0 }
-    }
-
-    pub(super) fn is_horizon_covered(&self, first_height: Height) -> Result<bool> {
-        if first_height <= 1 || first_height <= self.compute_horizon_height() {
-            return Ok(true);
+    /// Whether the consecutive known blocks up to the head, from `first_height` on, have a running time of
+    /// `min_payment_age_ms`.
+    fn has_min_running_time(&self, first_height: Height) -> Result<bool> {
+        let (head, block_times) = (self.get_head(), &self.horizon.block_times);
+        let (mut upper_height, mut upper_time_ms) = (head.tip.height, head.tip.time_ms);
+        let known = &self.list_readable_heights(upper_height) | &self.stores.pruned_payments.list_heights();
+        let first_height = known.get(&upper_height).map_or(upper_height, |heights| heights.start).max(first_height);
+        let Some(first_time_ms) = self.read_block_time(first_height)? else { return Ok(false) };
+        let mut remaining_ms = self.stores.options.settings.min_payment_age_ms;
+        while remaining_ms > 0 {
+            if upper_height <= first_height {
+                return Ok(false);
+            }
+            let (lower_height, lower_time_ms) = (block_times.lock().range(first_height..upper_height).next_back())
+                .map_or((first_height, first_time_ms), |(height, time_ms)| (*height, *time_ms));
+            let interval_ms = upper_time_ms.saturating_sub(lower_time_ms);
+            if interval_ms <= MAX_COUNTED_INTERVAL_MS || lower_height + 1 == upper_height {
+                remaining_ms = remaining_ms.saturating_sub(interval_ms.min(MAX_COUNTED_INTERVAL_MS));
+                (upper_height, upper_time_ms) = (lower_height, lower_time_ms);
+            } else {
+                let middle_height = lower_height.midpoint(upper_height);
+                let Some(time_ms) = self.read_block_time(middle_height)? else { return Ok(false) };
+                block_times.lock().insert(middle_height, time_ms);
+            }
         }
-        let time_ms = match self.get_block_summary(first_height)? {
-            Some(summary) => Some(summary.block.header.time_ms),
-            None => self.read_pruned_time(first_height)?,
-        };
-        let block = time_ms.map(|time_ms| BlockTime { height: first_height, time_ms });
-        let Some(block) = block.filter(|block| self.is_day_old(*block)) else { return Ok(false) };
-        let mut known = self.horizon.block.lock();
-        if known.height < block.height || !self.is_day_old(*known) {
-            *known = block;
-        }
+        block_times.lock().retain(|height, _| *height >= upper_height);
         Ok(true)
     }
 
-    /// The height below which payment ids may be deleted, after examining the block at `height`. A deletion is final,
-    /// so it never rests on the local clock, which may have jumped with the others.
+    pub(super) fn is_horizon_covered(&self, first_height: Height) -> Result<bool> {
+        if first_height <= self.horizon.height.load(Ordering::Relaxed).max(1) {
+            return Ok(true);
+        }
+        let is_covered = self.is_day_before_head(first_height)? && self.has_min_running_time(first_height)?;
+        if is_covered {
+            self.horizon.height.fetch_max(first_height, Ordering::Relaxed);
+        }
+        Ok(is_covered)
+    }
+
+    /// The height below which payment ids may be deleted, after examining the block at `height`.
     pub(super) fn find_payment_floor(&self, height: Height) -> Result<Height> {
         self.is_horizon_covered(height)?;
-        Ok(self.compute_horizon_height().min(self.compute_aged_height()))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn samples_return_the_height_of_a_day_ago_and_stay_bounded() {
-        let (mut samples, start_time) = (HeadSamples::default(), Instant::now());
-        for minute in 0..5000 {
-            let now = start_time + Duration::from_mins(minute);
-            let aged_height = samples.advance_head(now, minute, Duration::from_hours(24));
-            assert!((minute.saturating_sub(1446)..=minute.saturating_sub(1440)).contains(&aged_height), "{minute}");
-            assert!(samples.0.len() <= HEAD_SAMPLE_COUNT as usize + 2);
-        }
+        Ok(self.horizon.height.load(Ordering::Relaxed))
     }
 }

@@ -145,7 +145,7 @@ impl Ledger {
         self.get_local_ledger().find_payments(payments)
     }
 
-    /// Whether every block below `first_height` is at least [`PAYMENT_HORIZON_MS`] old.
+    /// Whether every block below `first_height` is at least [`PAYMENT_HORIZON_MS`] old, without halts and clock jumps.
     pub fn is_horizon_covered(&self, first_height: Height) -> Result<bool> {
         self.shared.is_horizon_covered(first_height)
     }

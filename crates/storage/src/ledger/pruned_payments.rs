@@ -150,10 +150,16 @@ impl Ledger {
         })
     }
 
-    /// The newest heights below retention whose payment ids admission lacks, once it lacks none above.
+    /// The newest heights below the required blocks whose payment ids admission lacks, once it lacks none above.
     pub fn find_payment_gap(&self) -> Result<Option<RangeInclusive<Height>>> {
         let retained = self.shared.get_retained_heights(self.get_height());
-        let known = &self.list_stored_heights() | &self.shared.stores.pruned_payments.list_heights();
+        let (required_start, mut stored) =
+            (self.find_required_start()?.max(retained.start), self.list_stored_heights());
+        if retained.start < required_start {
+            // Admission continues only in the pruned index below a gap, and no pruning will index these blocks.
+            stored.remove(retained.start..required_start);
+        }
+        let known = &stored | &self.shared.stores.pruned_payments.list_heights();
         let gap = known.gaps(&(1..retained.end)).last().unwrap_or(1..1);
         if self.is_horizon_covered(gap.end)? {
             *self.shared.payment_gap_time.lock() = None;
@@ -162,7 +168,7 @@ impl Ledger {
         self.shared.payment_gap_time.lock().get_or_insert_with(Instant::now);
         // Whole groups, because only a merged run is durable.
         let first_height = gap.end.saturating_sub(1 + 8 * MERGE_FACTOR) / MERGE_FACTOR * MERGE_FACTOR + 1;
-        Ok((gap.end <= retained.start).then(|| gap.start.max(first_height)..=gap.end - 1))
+        Ok((gap.end <= required_start).then(|| gap.start.max(first_height)..=gap.end - 1))
     }
 
     /// How long admission has lacked payment ids of the last day, of any height, as of [`Self::find_payment_gap`].

@@ -101,15 +101,21 @@ impl Ledger {
         first.map_or(Ok(()), |heights| self.extend_history_start(heights.start))
     }
 
+    /// The lowest height whose block backfill must store: the history start, once that is a day before the head.
+    pub(super) fn find_required_start(&self) -> Result<Height> {
+        let start = self.compute_history_start();
+        Ok(if self.shared.is_day_before_head(start)? || self.is_horizon_covered(start)? {
+            start
+        } else {
+            self.get_retention_floor()
+        })
+    }
+
     /// The gaps that backfill must close, ascending: those of the last day, and above the recorded start. With
     /// `needs_whole_history`, all whose last block it can verify. May read the disk.
     pub fn list_required_gaps(&self, needs_whole_history: bool) -> Result<Vec<RangeInclusive<Height>>> {
-        let (start, floor) = (self.compute_history_start(), self.get_retention_floor());
-        let start = match (needs_whole_history, self.is_horizon_covered(start)?) {
-            (true, _) => 1,
-            (false, false) => floor,
-            (false, true) => start,
-        };
+        let floor = self.get_retention_floor();
+        let start = if needs_whole_history { 1 } else { self.find_required_start()? };
         let mut gaps = Vec::new();
         for gap in self.list_insertable_gaps().into_iter().map(|gap| start.max(*gap.start())..=*gap.end()) {
             if !gap.is_empty() && (*gap.end() >= floor || self.read_finalized_value(*gap.end(), false)?.is_some()) {

@@ -18,7 +18,8 @@ fn find_payment(ledger: &Ledger, chain: &Chain, height: Height) -> Result<(Heigh
 
 /// Deletes the first `run_count` runs of 16 heights, of a chain of 70 blocks whose block 50 is `gap_ms` after block 49.
 fn delete_runs(run_count: usize, gap_ms: u64) -> (Chain, Node, Arc<Ledger>) {
-    let (mut chain, node) = (Chain::new(0), Node::new());
+    let (mut chain, mut node) = (Chain::new(0), Node::new());
+    node.settings.min_payment_age_ms = 0;
     for height in 1..=70 {
         chain.time_offset_ms = if height > 49 { gap_ms } else { 0 };
         chain.append_payment_block(2, Vec::new());

@@ -95,7 +95,7 @@ fn test_bug_897_pruned_block_must_be_the_parent_of_an_indexed_one_after_a_restar
 fn test_bug_912_jump_of_block_times_deletes_no_payment_id() {
     let now_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
     // With the first offset, the local clock confirms the jump.
-    for (time_offset_ms, is_covered) in [(0, true), (now_ms, false)] {
+    for time_offset_ms in [0, now_ms] {
         let (mut chain, mut node) = (Chain::new(0), Node::new());
         (node.settings.retain_heights, node.settings.checkpoint_interval) = (Some(1), 2);
         let ledger = node.open_ledger(&chain);
@@ -103,8 +103,46 @@ fn test_bug_912_jump_of_block_times_deletes_no_payment_id() {
         extend_chain(&mut chain, &node, &ledger, 192);
         chain.time_offset_ms += 2 * PAYMENT_HORIZON_MS;
         extend_chain(&mut chain, &node, &ledger, 320);
-        assert_eq!((check_pruned_payments(&chain, &ledger), ledger.is_horizon_covered(192)), (1, Ok(is_covered)));
+        assert_eq!((check_pruned_payments(&chain, &ledger), ledger.is_horizon_covered(192)), (1, Ok(false)));
     }
+}
+
+#[test]
+fn test_bug_912_last_day_is_measured_in_running_time() {
+    let (mut chain, node) = (Chain::new(0), Node::new());
+    for height in 1..=3000 {
+        // `Chain` adds 1 ms for each height. Each jump counts as two intervals of 30 s.
+        chain.time_offset_ms += if height % 1000 == 500 { PAYMENT_HORIZON_MS } else { 29_999 };
+        chain.append_receipts(Vec::new());
+    }
+    let ledger = node.open_ledger(&chain);
+    for (heights, horizon_height) in [(1..=2900, 23), (2901..=3000, 123)] {
+        node.commit_blocks(&ledger, &chain, heights);
+        let are_covered = [horizon_height + 1, horizon_height].map(|height| ledger.is_horizon_covered(height));
+        assert_eq!(are_covered, [Ok(false), Ok(true)], "horizon_height {horizon_height}");
+    }
+}
+
+#[test]
+fn test_bug_912_joiner_needs_the_payment_ids_but_not_the_blocks_from_before_a_jump() {
+    let (mut chain, node) = (Chain::new(0), Node::new());
+    for height in 1..=140 {
+        chain.time_offset_ms = if height > 130 { 2 * PAYMENT_HORIZON_MS } else { 0 };
+        chain.append_payment_block(2, Vec::new());
+    }
+    node.commit_blocks(&node.open_ledger(&chain), &chain, 1..=5);
+    let options = node.build_options(&chain);
+    let ledger = Ledger::open_snapshot(options.clone(), chain.write_snapshot(&options)).unwrap();
+    while let Some(gap) = ledger.list_required_gaps(false).unwrap().pop() {
+        ledger.insert_block(&chain.get_block(*gap.end()).finalized).unwrap();
+    }
+    while let Some(gap) = ledger.find_payment_gap().unwrap() {
+        ledger.insert_pruned_block(&chain.get_block(*gap.end()).finalized).unwrap();
+    }
+    let payments = [chain.get_receipts(50).iter().find_map(|receipt| receipt.get_decided_payment()).unwrap()];
+    assert_eq!(ledger.find_local_payments(&payments).unwrap().known_from, 130);
+    let lookup = ledger.find_pruned_payments(&payments, 130).unwrap();
+    assert_eq!((lookup.known_from, lookup.results[0].map(|result| result.height)), (1, Some(50)));
 }
 
 #[test]
