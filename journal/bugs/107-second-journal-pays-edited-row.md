@@ -36,10 +36,9 @@ If this release added the row, its marker could publish the batch id for the nod
 |---|---|
 | Read the statements of the added rows' recipients | The first fix. It missed an edit of both accounts. It also skipped a batch of rule version 3, like the shortcut that reopened [bug 880](880-earlier-pay-leaves-senders-unmarked-under-version-3.md) |
 | Refuse every added row in a batch from before rule version 3 | No batch could be corrected before the upgrade, not even on one machine |
-| Read every block since the batch began, on any chain that ran rule version 2 | The cost would never end, and after the upgrade only a proxy or a lying node lets an earlier release add a row |
-| **Read every block through one `max_lifetime` after the upgrade, and the recipients' statements from there on** | Chosen. Blocks show each sender's rejections, which bound its generations, so most transfers need one hash for each tested occurrence |
-
-An edit of both accounts therefore remains only for a row that an earlier release added after the upgrade, by evading the refusal.
+| Read every block through one `max_lifetime` after the upgrade, and the recipients' statements from there on | The second fix. It missed an edit of both accounts of a row that an earlier release added after the upgrade, through a proxy or a lying node |
+| Refuse every lookup that lacks a new parameter | Stops the programs and the SDK that follow the API of 04284e4, and not a lying node |
+| **Read every block since the batch began, on any chain that ran rule version 2** | Chosen, although the cost never ends on such a chain. Blocks show each sender's rejections, which bound its generations, so most transfers need one hash for each tested occurrence |
 
 A model tester noticed that each search tested only one occurrence, and so missed an equal row that had settled after the first was rejected. They now test 8 generations of the next 16 too, which doubles the hashes for a statement's transfer (counted).
 A statement shows no rejections, so some limit is necessary.

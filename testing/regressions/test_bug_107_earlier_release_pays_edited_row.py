@@ -89,7 +89,8 @@ def test_bug_107_edit_of_both_accounts_of_an_unrecorded_row_is_refused(is_upgrad
         assert pay_rows(cluster, "b", [*FIRST_ROWS, (2, 6, 700), (3, 7, 700)]) == 0
 
 
-def test_bug_107_edit_of_the_sender_is_refused_in_a_batch_of_rule_version_3():
+@pytest.mark.parametrize("recipient", [6, 7])
+def test_bug_107_edit_of_the_sender_is_refused_in_a_batch_of_rule_version_3(recipient):
     """An earlier release can add the row through a proxy that adds `User-Agent`."""
     with Cluster("--rule-version=2", interval_ms=100) as cluster:
         cluster.start_network()
@@ -97,8 +98,8 @@ def test_bug_107_edit_of_the_sender_is_refused_in_a_batch_of_rule_version_3():
         cluster.wait_for_blocks(0, 110)
         assert pay_rows(cluster, "b", FIRST_ROWS) == 0
         add_row_as_earlier_release(cluster, 2, 6, 700)
-        assert pay_rows(cluster, "b", [*FIRST_ROWS, (3, 6, 750)]) == 3
-        assert pay_rows(cluster, "b", [*FIRST_ROWS, (2, 6, 700), (3, 6, 750)]) == 0
+        assert pay_rows(cluster, "b", [*FIRST_ROWS, (3, recipient, 750)]) == 3
+        assert pay_rows(cluster, "b", [*FIRST_ROWS, (2, 6, 700), (3, recipient, 750)]) == 0
 
 
 @pytest.mark.parametrize("search", ["sender", "blocks", "recipient"])

@@ -42,8 +42,6 @@ pub struct PaymentWindow {
     /// The last height under an earlier rule version, or 0. Up to it, a body of version 1 may have settled a reference
     /// without consuming its payment id.
     pub last_unprotected_height: Height,
-    /// The highest `max_lifetime` after `last_unprotected_height`.
-    pub longest_lifetime: u16,
 }
 
 impl PaymentWindow {
@@ -89,10 +87,6 @@ impl Client {
             .fold(0, |highest, (end_height, lifetime)| end_height.saturating_sub(lifetime.into()).max(highest));
         let last_unprotected_height = chain.find_last_height_before(3).unwrap_or(upgrade_height);
         let rule_version = chain.get_latest_membership().get_rule_version();
-        let longest_lifetime = (chain.list_epoch_ends())
-            .filter(|(end_height, _)| *end_height > last_unprotected_height)
-            .filter_map(|(_, membership)| membership.get_max_lifetime())
-            .fold(max_lifetime, u16::max);
         Ok(PaymentWindow {
             height,
             rule_version,
@@ -100,7 +94,6 @@ impl Client {
             payments_after,
             upgrade_height,
             last_unprotected_height,
-            longest_lifetime,
         })
     }
 

@@ -6,13 +6,13 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use anyhow::{Context, Result, bail};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use qledger_client::{CheckOptions, ClientError, Payment, PaymentWindow, SentPayments, TransactionOutcome};
-use qledger_schema::{Direction, ReceiptView};
+use qledger_client::{CheckOptions, Payment, PaymentWindow, SentPayments, TransactionOutcome};
+use qledger_schema::ReceiptView;
 use qledger_types::{AccountId, Height, Reference, TransactionKind};
 
 use super::attempt::Attempt;
 use super::batch::{MAX_GENERATIONS, Order, Registration, RowId};
-use super::sender::{CHUNK_SIZE, Sender};
+use super::sender::Sender;
 use crate::output::print_progress;
 
 /// Each takes several round trips, also for an empty statement.
@@ -100,39 +100,22 @@ impl Sender {
         adds_rows: bool,
     ) -> Result<Option<RowId>> {
         let (rows, matches) = (self.get_rows(), self.match_rows()?);
-        let (mut senders, mut recipients) = (BTreeSet::from_iter(rows.iter().map(|row| row.from)), BTreeSet::new());
+        let mut senders = BTreeSet::from_iter(rows.iter().map(|row| row.from));
         {
             let journal = self.journal.lock();
             let first_rows: HashSet<_> = journal.get_first_attempts().iter().map(Attempt::get_row).collect();
             let is_unpaid =
                 |index: Option<usize>| index.is_none_or(|index| !journal.get_attempts()[index].is_settled());
-            let added_rows =
-                rows.iter().zip(matches).filter(|(row, index)| !first_rows.contains(row) && is_unpaid(*index));
-            recipients.extend(added_rows.map(|(row, _)| row.to));
+            if adds_rows && !rows.iter().zip(matches).any(|(row, index)| !first_rows.contains(row) && is_unpaid(index))
+            {
+                return Ok(None);
+            }
             senders.extend(journal.get_attempts().iter().map(|attempt| attempt.get_row().from));
         }
-        if adds_rows && recipients.is_empty() {
-            return Ok(None);
-        }
         let window = self.client.get_window()?;
-        // A row that was signed under rule version 2 can settle for one more lifetime.
-        let scan_end = match window.rule_version {
-            ..3 => window.height,
-            _ => window.height.min(window.last_unprotected_height + Height::from(window.longest_lifetime)),
-        };
-        let scanned_rows = self.scan_paid_rows(after_height.max(window.upgrade_height), scan_end, &senders).await?;
-        if let Some(row) = self.find_row_of_batch(registration, scanned_rows).await? {
-            return Ok(Some(row));
-        }
-        let search_statement = |to| self.list_received_rows(to, after_height.max(scan_end), &senders);
-        let searches = Vec::from_iter(recipients.into_iter().map(search_statement));
-        let mut results = stream::iter(searches).buffer_unordered(MAX_CONCURRENT_SEARCHES);
-        while let Some(received_rows) = results.try_next().await? {
-            if let Some(row) = self.find_row_of_batch(registration, received_rows).await? {
-                return Ok(Some(row));
-            }
-        }
-        Ok(None)
+        let scanned_rows =
+            self.scan_paid_rows(after_height.max(window.upgrade_height), window.height, &senders).await?;
+        self.find_row_of_batch(registration, scanned_rows).await
     }
 
     /// Skips the `rows` whose sender has the marker of another file, because a batch id belongs to its sender.
@@ -191,34 +174,6 @@ impl Sender {
         let mut markers =
             [Payment { unused_through: self.get_bound().await?, ..registration.build_marker(from, &self.batch_id) }];
         Ok(self.client.check_payments(&mut markers, CheckOptions::ALWAYS_LOOK_UP).await?.remove(0))
-    }
-
-    /// For each sender but `known_senders`, one row with this batch id that it has paid to `to` after `after_height`.
-    async fn list_received_rows(
-        &self,
-        to: AccountId,
-        after_height: Height,
-        known_senders: &BTreeSet<AccountId>,
-    ) -> Result<Vec<RowId>> {
-        let describe_failure = || format!("cannot read the statement of account {to}");
-        let mut after_entry = match self.client.get_balance_at(to, after_height).await {
-            Err(ClientError::NoAccount { .. }) => None,
-            balance => Some(balance.with_context(describe_failure)?.entry_count),
-        };
-        let mut rows = BTreeMap::new();
-        while let Some(last_entry) = after_entry {
-            let page = self.client.get_statement(to, last_entry, CHUNK_SIZE).await.with_context(describe_failure)?;
-            for entry in page.entries.iter().filter(|entry| entry.kind == TransactionKind::Transfer) {
-                let Some(from) = entry.counterparty.filter(|from| !known_senders.contains(from)) else { continue };
-                let row = RowId { from, to, amount: entry.amount.0, occurrence: 0 };
-                if entry.direction == Direction::Credit && self.is_row_reference(row, entry.reference, MAX_GENERATIONS)
-                {
-                    rows.insert(from, row);
-                }
-            }
-            after_entry = page.next_after_entry;
-        }
-        Ok(rows.into_values().collect())
     }
 
     /// A row of this batch that a sender has paid in these heights, and that neither the file nor the journal has.
