@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 
 use futures_util::{StreamExt, stream};
-use qledger_schema::{CLIENT_BATCH_TRANSACTIONS, HOLD_ORDER_PREFIX};
+use qledger_schema::{CLIENT_BATCH_TRANSACTIONS, ErrorCode, HOLD_ORDER_PREFIX};
 use qledger_types::{
     AccountId, Action, Height, PaymentId, PublicKey, Reference, SigningKey, Transaction, TransactionBody, sign_bulk,
 };
@@ -160,11 +160,11 @@ impl Client {
         requests.retain(|request| !errors.contains_key(&request.id));
         let mut reasons: HashMap<_, _> =
             errors.into_iter().map(|(id, error)| (id, TransactionOutcome::from_error(error))).collect();
-        let (mut signed_bodies, mut separates_senders) = (HashMap::new(), false);
+        let (mut signed_bodies, mut separates_senders, mut isolated_ids) = (HashMap::new(), false, HashSet::new());
         loop {
             requests.retain(|request| !receipts.contains_key(&request.id));
             let mut transactions = Vec::new();
-            for (ids, result) in self.sign_payments(&requests, keys, separates_senders).await? {
+            for (ids, result) in self.sign_payments(&requests, keys, separates_senders, &isolated_ids).await? {
                 match result {
                     Ok(bulk) => transactions.extend(bulk),
                     Err(error) => {
@@ -178,6 +178,10 @@ impl Client {
             separates_senders |= has_refused_bulk;
             for (Transaction { body, .. }, outcome) in transactions.iter().zip(outcomes) {
                 let id = PaymentId { from: body.from.get(), reference: body.reference };
+                if matches!(&outcome, TransactionOutcome::Refused(detail) if detail.code == ErrorCode::HistoryIncomplete)
+                {
+                    has_refused_bulk |= isolated_ids.insert(id);
+                }
                 match outcome.into_payment_result() {
                     Ok(receipt) => {
                         // An entry node refuses the whole bulk of a body whose result the window does not hold.
@@ -198,20 +202,22 @@ impl Client {
     }
 
     /// Returns bulks, in no specified order. With `separates_senders`, each has one sender and one kind, so that a
-    /// refusal concerns all of its rows.
+    /// refusal concerns all of its rows. Each of `isolated_ids` is signed alone.
     async fn sign_payments(
         &self,
         payments: &[Payment],
         keys: KeySource<'_>,
         separates_senders: bool,
+        isolated_ids: &HashSet<PaymentId>,
     ) -> Result<Vec<SignedBulk>, ClientError> {
         let (mut bodies_by_key, mut sender_keys, mut bulks) = (BTreeMap::new(), HashMap::new(), Vec::new());
         for payment in payments {
             let key = sender_keys.entry(payment.id.from).or_insert_with(|| keys(payment.id.from));
             match self.build_body(payment, key.get_public_key()) {
                 Ok(body) => {
-                    let entry =
-                        bodies_by_key.entry((body.key, separates_senders.then_some((payment.id.from, body.kind))));
+                    let sender_and_kind = separates_senders.then_some((payment.id.from, body.kind));
+                    let isolated_id = isolated_ids.get(&payment.id).map(|id| (id.from, id.reference.0));
+                    let entry = bodies_by_key.entry((body.key, sender_and_kind, isolated_id));
                     entry.or_insert_with(|| (Arc::clone(key), Vec::new())).1.push(body);
                 }
                 Err(error) => bulks.push((vec![payment.id], Err(error))),

@@ -74,14 +74,20 @@ impl Client {
             let is_mixed = unit
                 .iter()
                 .any(|Transaction { body, .. }| (body.from, body.kind) != (unit[0].body.from, unit[0].body.kind));
-            let is_divisible =
-                is_mixed && policy == ExpiryPolicy::ReportUnknown && unit[0].body.kind != TransactionKind::Leg as u8;
+            let can_sign_again =
+                policy == ExpiryPolicy::ReportUnknown && unit[0].body.kind != TransactionKind::Leg as u8;
+            let is_marker = |body: &TransactionBody| {
+                body.kind == TransactionKind::Cancel as u8
+                    && Payment::from_body(body).is_some_and(|cancel| cancel.is_marker())
+            };
+            let is_isolatable = can_sign_again && unit.len() > 1 && !unit.iter().any(|row| is_marker(&row.body));
             trackers.extend(unit.iter().map(|transaction| Tracker {
                 id: transaction.body.compute_id(&chain_id),
                 transaction: *transaction,
                 closed: Notify::new(),
                 is_single: unit.len() == 1 && !transaction.is_linked(),
-                is_divisible,
+                is_divisible: is_mixed && can_sign_again,
+                is_isolatable,
                 progress: Mutex::default(),
             }));
         }
@@ -329,7 +335,14 @@ impl Client {
                     let detail = build_detail(refusal.get_error_code(), refusal);
                     let concerns_one_row =
                         !matches!(refusal, Refusal::BacklogFull | Refusal::HistoryIncomplete | Refusal::UsedReference);
+                    // This refusal does not say which row has a pruned result, and another node may admit the bulk.
+                    let is_refused_everywhere = refusal == Refusal::HistoryIncomplete && {
+                        let refusal_count = &mut tracker.progress.lock().history_refusal_count;
+                        *refusal_count += 1;
+                        *refusal_count >= self.node_set.count_nodes()
+                    };
                     if (tracker.is_divisible && concerns_one_row)
+                        || (tracker.is_isolatable && is_refused_everywhere)
                         || (tracker.is_single && self.is_provably_invalid(&tracker.transaction, refusal))
                     {
                         tracker.set_outcome(TransactionOutcome::Refused(detail));

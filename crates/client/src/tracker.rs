@@ -26,6 +26,8 @@ pub(crate) struct Tracker {
     pub is_single: bool,
     /// Its caller can sign its bulk again without the other senders and kinds, so a refusal ends its submission.
     pub is_divisible: bool,
+    /// Its caller can sign each row of its bulk alone. Markers must stay in one block (K22).
+    pub is_isolatable: bool,
     pub progress: Mutex<Progress>,
     /// Notified when its batch no longer sends it.
     pub closed: Notify,
@@ -36,6 +38,7 @@ pub(crate) struct Progress {
     pub outcome: Option<TransactionOutcome>,
     /// Counts the reports of `expired` after the expiry height was certified.
     pub expiry_report_count: usize,
+    pub history_refusal_count: usize,
     /// No node supplies a receipt, so the sender's statement must decide.
     pub needs_statement: bool,
     /// A node has answered with something other than `pending`.

@@ -38,7 +38,7 @@ REFUSALS = {
     10: (409, "reference_used", "the reference of another transaction of the bulk or group has a result"),
     11: (503, "history_incomplete", "the node lacks recent blocks"),
 }
-# The refusals that signing a bulk in parts would not avoid.
+# The refusals that signing one bulk for each sender and kind would not avoid.
 UNIT_REFUSAL_CODES = "backlog_full", "history_incomplete", "history_unavailable", "reference_used"
 
 
@@ -64,6 +64,9 @@ class Tracker:
     failure: str | None = None
     # A node has refused its bulk, so it is signed again without the rows of other senders and kinds.
     is_separated: bool = False
+    history_refusal_count: int = 0
+    # It is signed alone, because `history_incomplete` does not say which row has a pruned result.
+    is_isolated: bool = False
 
 
 # Trackers, each with the signed bytes that one request sends for it.
@@ -84,10 +87,11 @@ class Unit:
     def iterate_open_rows(self, max_row_count: int) -> Iterator[Rows]:
         """Yield the lists that must each be sent whole. Only with `key` are they at most `max_row_count` long."""
         trackers = [tracker for tracker in self.trackers if not tracker.is_closed]
-        parts: dict[tuple[int, int] | None, list[Tracker]] = {}
+        parts: dict[bytes | tuple[int, int] | None, list[Tracker]] = {}
         for tracker in trackers:
             sender_and_kind = tracker.transaction.payment_id[0], tracker.transaction.data[1]
-            parts.setdefault(sender_and_kind if tracker.is_separated else None, []).append(tracker)
+            part_key = tracker.id if tracker.is_isolated else sender_and_kind if tracker.is_separated else None
+            parts.setdefault(part_key, []).append(tracker)
         if self.key is None or (len(parts) == 1 and len(trackers) == len(self.trackers) <= max_row_count):
             if trackers:
                 yield [(tracker, tracker.transaction) for tracker in self.trackers]
@@ -234,6 +238,10 @@ class Submitter:
                 response.errors.append(error)
                 if not (tracker.is_single or tracker.is_separated) and error.code not in UNIT_REFUSAL_CODES:
                     tracker.is_separated = response.needs_resend = True
+                tracker.history_refusal_count += error.code == "history_incomplete"
+                is_refused_everywhere = tracker.history_refusal_count >= len(self.session.nodes.urls)
+                if is_refused_everywhere and not (tracker.is_single or tracker.is_isolated):
+                    tracker.is_isolated = response.needs_resend = True
         claims.sort(key=lambda claim: claim[0].height)
         receipts = self.reader.fetch_receipts(node, [position for position, _ in claims])
         self.session.state.save_head(receipts[-1].height if receipts else 0)

@@ -143,7 +143,7 @@ impl TestNode {
         Self::build_node(None, None, settings)
     }
 
-    fn build_node(source: Option<&Self>, rules: Option<Rules>, settings: StorageSettings) -> Arc<Self> {
+    pub fn build_node(source: Option<&Self>, rules: Option<Rules>, settings: StorageSettings) -> Arc<Self> {
         let directory = TempDir::new().unwrap();
         let build_account = |id| Account {
             key: derive_key(id).get_public_key(),

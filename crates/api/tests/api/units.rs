@@ -1,9 +1,11 @@
 //! Admission of unique bodies, bulks and groups.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use qledger_client::{RawClient, TransactionOutcome};
+use qledger_client::{Payment, RawClient, TransactionOutcome};
 use qledger_schema::{ErrorCode, Outcome, Refusal, TransactionRequest};
+use qledger_storage::StorageSettings;
 use qledger_types::*;
 
 use crate::fixture::*;
@@ -228,4 +230,23 @@ async fn lifetime_above_the_maximum_is_admitted_once_a_block_can_execute_it() {
     assert_eq!(node.submit_batch(&api, &transactions, Duration::ZERO).await, [Outcome::Refused(Refusal::ExpiryTooFar)]);
     node.finalize_empty_blocks(1).await;
     assert_eq!(node.submit_batch(&api, &transactions, Duration::ZERO).await, [Outcome::Pending]);
+}
+
+#[tokio::test]
+async fn test_bug_993_pruned_result_fails_only_its_own_payment() {
+    let settings = StorageSettings { checkpoint_interval: 1, retain_heights: Some(1), ..StorageSettings::default() };
+    let node = TestNode::build_node(None, Some(Rules::default()), settings);
+    node.finalize_block(&[sign_transfer_after(&node, 2, 0)], Vec::new()).await;
+    wait_until(async || {
+        node.finalize_empty_blocks(1).await;
+        node.ledger.get_oldest_height() > Some(1)
+    })
+    .await;
+    let payments = [1, 2, 3]
+        .map(|amount| Payment::from_body(&sign_transfer_after(&node, amount, node.ledger.get_height()).body).unwrap());
+    let client = node.build_client(&[&node.serve_api().await], Duration::from_secs(5));
+    // No block is finalized, so the call times out.
+    client.send_payments(&payments, &|id| Arc::new(derive_key(id))).await;
+    let amounts = Vec::from_iter(node.intake.lock().iter().map(|transaction| transaction.body.amount.get()));
+    assert_eq!(amounts, [1, 3]);
 }
