@@ -9,7 +9,7 @@ use super::attempt::{Attempt, REPLACED_REASON};
 use super::batch::RowId;
 use super::input::PaymentRow;
 use super::journal::Journal;
-use super::labels::{compute_label_deadline, compute_label_digest};
+use super::labels::{UNVERIFIED_LABEL, compute_label_deadline, compute_label_digest};
 use super::matching::map_current_attempts;
 use super::other_versions::OtherVersions;
 
@@ -87,6 +87,8 @@ enum Numbering {
     ByLabel,
     /// No label marker matches a row.
     ByLine,
+    /// Each label marker matches the row on its line, and the other occurrences have no known label.
+    ByLineWithMarkers,
     /// Label markers match only some rows, and the others may have been relabelled or replaced.
     Partial,
 }
@@ -197,14 +199,40 @@ impl Group<'_> {
         if !is_paired && (!has_markers || numbers.iter().all(Option::is_none)) {
             return ((0..).take(numbers.len()).collect(), Numbering::ByLine);
         }
+        let is_unlabelled = |number: &u32| {
+            let Occurrence { attempt, label_deadline_ms, .. } = self.get_occurrence(*number);
+            let label = attempt.and_then(|attempt| attempt.label);
+            label_deadline_ms.is_none() && label.is_none_or(|label| label == UNVERIFIED_LABEL)
+        };
+        if !is_paired
+            && remaining.iter().all(is_unlabelled)
+            && (0..).zip(&numbers).all(|(index, number)| number.is_none_or(|number| number == index))
+        {
+            return ((0..).take(numbers.len()).collect(), Numbering::ByLineWithMarkers);
+        }
         let numbering = if is_paired { Numbering::ByLabel } else { Numbering::Partial };
         // New rows keep the order of their lines, which earlier releases assume.
         let unused_numbers = (0..).filter(|number| self.occurrences.get(number).is_none_or(is_free));
         let free_numbers = remaining.into_iter().chain(unused_numbers);
-        for (number, free_number) in numbers.iter_mut().filter(|number| number.is_none()).zip(free_numbers) {
-            *number = Some(free_number);
+        let mut indexes = Vec::from_iter((0..numbers.len()).filter(|index| numbers[*index].is_none()));
+        if has_conflict {
+            let journaled_numbers = self.list_journaled_numbers();
+            indexes.sort_by_key(|index| journaled_numbers[*index].unwrap_or(u32::MAX));
+        }
+        for (index, free_number) in indexes.into_iter().zip(free_numbers) {
+            numbers[index] = Some(free_number);
         }
         (numbers.into_iter().flatten().collect(), numbering)
+    }
+
+    /// Each row's occurrence by the journal's labels. Renumbering keeps their order, so that an added row takes no
+    /// occurrence of an earlier version.
+    fn list_journaled_numbers(&self) -> Vec<Option<u32>> {
+        let mut numbers_by_label = HashMap::<_, Vec<_>>::new();
+        for (number, occurrence) in self.occurrences.iter().rev() {
+            numbers_by_label.entry(occurrence.attempt.and_then(|attempt| attempt.label)).or_default().push(*number);
+        }
+        self.labels.iter().map(|label| numbers_by_label.get_mut(&Some(compute_label_digest(label)))?.pop()).collect()
     }
 
     /// Whether the batch has a payment that may belong to one of the rows, or to a label that the file lacks.
@@ -218,8 +246,10 @@ impl Group<'_> {
         match numbering {
             Numbering::Partial => true,
             Numbering::ByLine if self.has_markers() => !are_settled || !omitted.is_empty(),
-            Numbering::ByLine if !is_unlabelled => !omitted.iter().all(|other| other.is_settled && are_settled),
-            Numbering::ByLine | Numbering::ByLabel => !are_settled && omitted.iter().any(is_own_payment),
+            Numbering::ByLine | Numbering::ByLineWithMarkers if !is_unlabelled => {
+                !omitted.iter().all(|other| other.is_settled && are_settled)
+            }
+            _ => !are_settled && omitted.iter().any(is_own_payment),
         }
     }
 

@@ -79,7 +79,7 @@ impl Sender {
     }
 
     /// Inserts each of `rows` that has a result, with whether one of its generations has settled.
-    async fn fetch_settlements(&self, rows: Vec<RowId>, are_settled: &mut HashMap<RowId, bool>) -> Result<()> {
+    pub async fn fetch_settlements(&self, rows: Vec<RowId>, are_settled: &mut HashMap<RowId, bool>) -> Result<()> {
         let unused_through = self.get_bound().await?;
         let mut queue = Vec::from_iter(rows.into_iter().map(|row| Order { row, generation: 0, unused_through }));
         while !queue.is_empty() {

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use qledger_client::{CheckOptions, Payment, PaymentWindow, SentPayments, TransactionOutcome};
 use qledger_schema::ReceiptView;
-use qledger_types::{AccountId, Height, Reference, TransactionKind};
+use qledger_types::{AccountId, Height, Receipt, Reference, TransactionKind};
 
 use super::attempt::Attempt;
 use super::batch::{MAX_GENERATIONS, Order, Registration, RowId};
@@ -26,6 +26,10 @@ const BLOCKS_PER_PROGRESS_LINE: Height = 4096;
 /// headers, which a proxy can change.
 fn allows_earlier_releases(window: &PaymentWindow) -> bool {
     window.rule_version < 3 || window.last_unprotected_height > 0
+}
+
+fn build_group_id(receipt: &Receipt) -> RowId {
+    RowId { from: receipt.from.get(), to: receipt.to.get(), amount: receipt.amount.get(), occurrence: 0 }
 }
 
 impl Sender {
@@ -130,7 +134,8 @@ impl Sender {
     }
 
     /// For each sender but `known_senders`, one row with this batch id that it has paid in these heights. It reads every
-    /// block, because the ledger indexes a transfer only by its two accounts.
+    /// block, because the ledger indexes a transfer only by its two accounts. Only blocks show rejections, so it also
+    /// returns the result of [`Self::list_paid_equal_rows`], for any sender.
     async fn scan_paid_rows(
         &self,
         after_height: Height,
@@ -141,15 +146,27 @@ impl Sender {
         let mut blocks = self.client.stream_blocks(after_height + 1..=last_height);
         // Each generation follows a rejection or cancel of its sender, so most transfers need 17 hashes instead of 256.
         let (mut unpaid_counts, mut rows) = (HashMap::<AccountId, u32>::new(), BTreeMap::new());
+        let (known_rows, mut rejected_rows) = (self.list_known_rows(), HashSet::new());
+        let mut known_counts = HashMap::<RowId, u32>::new();
+        for row in BTreeSet::from_iter(&known_rows) {
+            let count = known_counts.entry(row.get_group_id()).or_default();
+            *count += u32::from(row.occurrence == *count);
+        }
         while let Some((header, receipts)) = blocks.try_next().await.with_context(describe_failure)? {
+            for receipt in receipts.iter().filter(|receipt| !receipt.is_settled()) {
+                let group_id = build_group_id(receipt);
+                let row = RowId { occurrence: known_counts.get(&group_id).copied().unwrap_or(0), ..group_id };
+                if self.is_row_reference(row, receipt.reference, 0) {
+                    rejected_rows.insert(row);
+                }
+            }
             for receipt in receipts.iter().filter(|receipt| !known_senders.contains(&receipt.from.get())) {
                 let Some(id) = receipt.get_consumed_payment() else { continue };
                 if !receipt.is_settled() || receipt.get_kind() == Some(TransactionKind::Cancel) {
                     let count = unpaid_counts.entry(id.from).or_default();
                     *count = MAX_GENERATIONS.min(*count + 1);
                 } else if receipt.get_kind() == Some(TransactionKind::Transfer) {
-                    let row =
-                        RowId { from: id.from, to: receipt.to.get(), amount: receipt.amount.get(), occurrence: 0 };
+                    let row = build_group_id(receipt);
                     if self.is_row_reference(row, id.reference, unpaid_counts.get(&id.from).copied().unwrap_or(0)) {
                         rows.insert(id.from, row);
                     }
@@ -163,7 +180,36 @@ impl Sender {
                 );
             }
         }
-        Ok(rows.into_values().collect())
+        Ok(rows.into_values().chain(self.list_paid_equal_rows(rejected_rows, &known_rows).await?).collect())
+    }
+
+    /// For each sender, one paid row outside `known_rows` that equals one of `rejected_rows`. Any number of rejected
+    /// occurrences can precede it, so the looked-up range doubles until its new part has no result.
+    async fn list_paid_equal_rows(
+        &self,
+        mut rejected_rows: HashSet<RowId>,
+        known_rows: &HashSet<RowId>,
+    ) -> Result<Vec<RowId>> {
+        let (mut offsets, mut paid_rows) = (1..2, BTreeMap::new());
+        while !rejected_rows.is_empty() {
+            let list_rows =
+                |&row: &RowId| offsets.clone().map(move |offset| RowId { occurrence: row.occurrence + offset, ..row });
+            let mut are_settled = HashMap::new();
+            self.fetch_settlements(rejected_rows.iter().flat_map(list_rows).collect(), &mut are_settled).await?;
+            let is_paid = |row: &&RowId| are_settled[*row] && !known_rows.contains(row);
+            paid_rows.extend(are_settled.keys().filter(is_paid).map(|row| (row.from, *row)));
+            let group_ids: HashSet<_> = are_settled.keys().map(|row| row.get_group_id()).collect();
+            rejected_rows.retain(|row| group_ids.contains(&row.get_group_id()) && !paid_rows.contains_key(&row.from));
+            offsets = offsets.end..2 * offsets.end;
+        }
+        Ok(paid_rows.into_values().collect())
+    }
+
+    /// The rows of the file and of the journal.
+    fn list_known_rows(&self) -> HashSet<RowId> {
+        let mut rows: HashSet<_> = self.get_rows().iter().copied().collect();
+        rows.extend(self.journal.lock().get_attempts().iter().map(Attempt::get_row));
+        rows
     }
 
     async fn find_batch_marker(
@@ -178,8 +224,7 @@ impl Sender {
 
     /// A row of this batch that a sender has paid in these heights, and that neither the file nor the journal has.
     async fn find_unknown_row(&self, after_height: Height, last_height: Height) -> Result<Option<RowId>> {
-        let mut known_rows: HashSet<_> = self.get_rows().iter().copied().collect();
-        known_rows.extend(self.journal.lock().get_attempts().iter().map(Attempt::get_row));
+        let known_rows = self.list_known_rows();
         let known_ids: HashSet<_> =
             self.journal.lock().get_attempts().iter().filter_map(|attempt| attempt.receipt_id).collect();
         let find_row = |receipt: ReceiptView| {
