@@ -99,7 +99,7 @@ export function renderVotes(halt, isObserver) {
   const cards = votes.results.map((report) => createResultCard(votes.results, report, halt.implementations, halt.min_implementations));
   setChildren("results", cards.length > 0 ? cards : [createElement("p", "card muted", "No validator has voted for a block.")]);
 
-  const formatStake = ({ stake }) => formatShare(stake, halt.total_stake);
+  const formatStake = ({ stake, evaluation }) => formatShare(stake, evaluation.total_stake);
   const listVoters = (report) => halt.implementations.filter((name) => report.stake_by_implementation[name] > 0);
   const formatResult = (report) => `${listVoters(report).join(" + ")} (${formatStake(report)})`;
   const disputes = halt.disputes.map(({ height, results }) => [formatInteger(height), results.map(formatResult).join(" against ")]);

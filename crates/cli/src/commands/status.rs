@@ -170,7 +170,9 @@ fn print_halt_report(report: &HaltReport, network: &NetworkArguments) {
     if let Some(dispute) = report.disputes.iter().max_by_key(|dispute| dispute.height) {
         let count = report.disputes.len();
         print_line!("\nValidators disagreed about {count} finalized blocks. The latest is block {}:", dispute.height);
-        print_votes(dispute, report.total_stake);
+        // The membership may have changed since that height.
+        let total_stake = dispute.results.first().map_or(report.total_stake, |result| result.evaluation.total_stake);
+        print_votes(dispute, total_stake);
     }
 }
 
