@@ -1,5 +1,6 @@
 # Prometheus alert rules for a scrape job named qledger. Test them with `promtool test rules deploy/alerts-test.yml`.
 # `increase` misses an event before a process's first sample, so each rule with it also tests for a counter that is new.
+# A standby has neither its signer nor peers until the failover, so three rules exempt it.
 groups:
   - name: qledger
     rules:
@@ -16,13 +17,13 @@ groups:
         annotations:
           summary: The node is blocked, and neither votes nor knows the network's state. Check its disk and signer.
       - alert: QledgerSigningFailed
-        expr: qledger_signing_failed == 1
+        expr: qledger_signing_failed == 1 unless qledger_standby == 1
         for: 15s
         labels: { severity: critical }
         annotations:
           summary: The validator's key fails or its signer does not answer. The node's log has the cause.
       - alert: QledgerIsolated
-        expr: qledger_isolated == 1
+        expr: qledger_isolated == 1 unless qledger_standby == 1
         for: 15s
         labels: { severity: critical }
         annotations:
@@ -58,8 +59,9 @@ groups:
       # The range covers a validator that restarts with an unregistered key, and so becomes an observer.
       - alert: QledgerNotVoting
         expr: >-
-          (qledger_voting == 0 and max_over_time(qledger_validator[1d]) == 1)
-          or max without (state) (qledger_state{state="syncing"}) == 1
+          ((qledger_voting == 0 and max_over_time(qledger_validator[1d]) == 1)
+          or max without (state) (qledger_state{state="syncing"}) == 1)
+          unless qledger_standby == 1
         for: 10m
         labels: { severity: warning }
         annotations:

@@ -85,6 +85,7 @@ pub fn render_status(node: &Node) -> String {
     // A ledger knows only of the gaps below its head.
     let has_gap = !assessed.is_some_and(|(_, status)| status.is_caught_up)
         || node.get_ledger().is_none_or(|ledger| ledger.get_payment_gap_duration().is_some());
+    scrape.add_gauge("standby", "1 while the signer serves another node", node.is_standby().into());
     // A standby has no peers and admits no payments. 1 would alert, and 0 would claim that it holds the payment ids.
     if !node.is_standby() {
         scrape.add_gauge("payment_ids_missing", "1 while payment ids of the last day may be missing", has_gap.into());
