@@ -92,15 +92,16 @@ pub async fn find_payments(
     headers: HeaderMap,
     body: Body,
 ) -> ApiResult<Json<PaymentList>> {
-    let keys: Vec<PaymentKey> =
-        serde_json::from_slice(&read_body(&context, &caller.member, body, MAX_LOOKUP_BODY_BYTES).await?)
-            .map_err(|error| ApiError::from_request(format!("the body is not a list of payments: {error}")))?;
+    // The body is kept until the answer, so that a waiting lookup counts against `max_request_bytes`.
+    let body = read_body(&context, &caller.member, body, MAX_LOOKUP_BODY_BYTES).await?;
+    let keys: Vec<PaymentKey> = serde_json::from_slice(&body)
+        .map_err(|error| ApiError::from_request(format!("the body is not a list of payments: {error}")))?;
     if keys.len() > MAX_PAYMENT_LOOKUPS {
         let message = format!("the body lists {} payments, expected at most {MAX_PAYMENT_LOOKUPS}", keys.len());
         return Err(ApiError::new(ErrorCode::BodyTooLarge, message));
     }
     caller.member.charge_transactions(keys.len())?;
-    let payments: Vec<_> = keys.iter().map(|key| PaymentId { from: key.from, reference: key.reference }).collect();
+    let payments: Vec<_> = keys.into_iter().map(|key| PaymentId { from: key.from, reference: key.reference }).collect();
     let ledger = context.get_ledger_for_read(query.min_height).await?;
     if is_earlier_client(&headers) && query.min_height.is_some() {
         require_current_rules(&context, &ledger).await?;

@@ -177,8 +177,10 @@ pub async fn submit_batch(
     let needs_retry = lookup.verdicts.iter().any(|verdict| verdict.is_err_and(Refusal::is_retryable));
     let retry_after = needs_retry.then_some([(RETRY_AFTER, DEFAULT_RETRY_AFTER_MS / 1000)]);
     let mut list = BinaryList::new(&context.chain_id, lookup.height, &results);
-    if with_proof {
-        // The results stand without proofs, so busy workers must not turn them into an error.
+    drop(lookup);
+    // The results stand without proofs, so neither a full budget nor busy workers may turn them into an error.
+    let held_bytes = list.0.len() + size_of_val(results.as_slice());
+    if with_proof && let Ok(_reservation) = caller.member.resources.request_bytes.reserve_units(held_bytes) {
         let prove = move |ledger: &Ledger| Ok(prove_results(ledger, &results));
         let proofs = context.read_history(&context.history_workers, ledger, prove).await;
         list.0.extend(proofs.unwrap_or_default());

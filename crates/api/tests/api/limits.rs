@@ -126,6 +126,45 @@ async fn in_flight_bytes_and_waiters_are_bounded() {
 }
 
 #[tokio::test]
+async fn test_bug_984_waiting_lookup_counts_against_max_request_bytes() {
+    let node = TestNode::new();
+    let api = node.serve_with_limits(Limits { min_height_timeout_ms: 50_000, ..Limits::default() }).await;
+    let body = format!(r#"[{{"from":1,"reference":"{}"}}]"#, "ab".repeat(16));
+    let head = "POST /v1/payments/lookup?min_height=1 HTTP/1.1\r\nhost: a";
+    let mut socket = connect_socket(&api, &format!("{head}\r\ncontent-length: {}\r\n\r\n{body}", body.len())).await;
+    wait_for_usage(&api, "max_request_bytes", body.len()).await;
+    node.finalize_empty_blocks(1).await;
+    socket.read_u8().await.unwrap();
+    wait_for_usage(&api, "max_request_bytes", 0).await;
+}
+
+#[tokio::test]
+async fn test_bug_984_results_wait_for_proofs_only_within_max_request_bytes() {
+    let node = TestNode::new();
+    let api = node.serve_with_limits(Limits { max_request_bytes: 2_883_640, ..Limits::default() }).await;
+    for (amount, is_budget_full) in [(1, false), (2, true)] {
+        let url = format!("{}/v1/transactions/batch?proof=true&wait_ms=50000", api.get_url());
+        let body = qledger_schema::encode_records(&node.chain_id, 0, &[node.sign_transfer(1, 2, amount)]);
+        let finalize_transfer = async {
+            wait_for_usage(&api, "max_waiting_transactions", 1).await;
+            wait_for_usage(&api, "max_request_bytes", 0).await;
+            let length = if is_budget_full { 2_883_640 } else { 100 };
+            let head = format!("POST /v1/transactions/batch HTTP/1.1\r\nhost: a\r\ncontent-length: {length}\r\n\r\n");
+            let socket = connect_socket(&api, &(head + &"0".repeat(length - 1))).await;
+            wait_for_usage(&api, "max_request_bytes", length).await;
+            node.finalize_intake(1).await;
+            socket
+        };
+        let (response, socket) = tokio::join!(build_http_client().post(url).body(body).send(), finalize_transfer);
+        let body = response.unwrap().error_for_status().unwrap().bytes().await.unwrap();
+        let results_length = size_of::<qledger_schema::BinaryHeader>() + size_of::<qledger_schema::SubmissionResult>();
+        assert_eq!(body.len() == results_length, is_budget_full, "the response has {} bytes", body.len());
+        drop(socket);
+        wait_for_usage(&api, "max_request_bytes", 0).await;
+    }
+}
+
+#[tokio::test]
 async fn unread_large_responses_are_bounded() {
     let node = TestNode::new();
     let api = node.serve_with_limits(Limits { max_response_bytes: 1 << 20, ..Limits::default() }).await;
