@@ -125,6 +125,10 @@ impl ForkDetector {
                     context.peers.list_validators().for_each(|(key, _, _)| self.send_chain(context, outbox, key));
                 } else if !is_first_conflict {
                     self.bisect_heights(outbox, peer, common_height, own.height);
+                } else if outcome.is_ok() && common_height < own.height {
+                    // The signers may still be current on the peer's branch. Equal heights mark the last message.
+                    let height = own.height;
+                    send_search(outbox, peer, own, height, height);
                 }
                 outcome?;
             }

@@ -120,6 +120,24 @@ fn former_keys_cannot_stop_a_node() {
 }
 
 #[test]
+fn test_bug_985_node_of_former_keys_finds_the_fork_whichever_side_ends_the_bisection() {
+    for (fork_height, have_both_rotated) in (1..50).flat_map(|height| [(height, false), (height, true)]) {
+        let mut nodes = [1, 3].map(|id| Node { has_own_membership: true, ..Node::new(id, 50, fork_height) });
+        for node in &mut nodes[usize::from(!have_both_rotated)..] {
+            let membership = Arc::make_mut(&mut Arc::make_mut(&mut node.context.tip).registry.membership);
+            for id in [0, 2] {
+                membership.validators[usize::from(id)].entry.key = derive_validator_key(100 + id).get_public_key();
+            }
+        }
+        let [former, current] = &mut nodes;
+        // The head, seven steps, the reply, and two certificates of the fork with a reply each.
+        assert!(connect_nodes(former, current) <= 13);
+        let expected = [(!have_both_rotated).then_some(fork_height), None];
+        assert_eq!(nodes.map(|node| node.detector.get_fork_height()), expected);
+    }
+}
+
+#[test]
 fn only_a_valid_precommit_certificate_proves_a_fork() {
     let node = Node::new(0, 50, FORK_HEIGHT);
     let StoredCertificate { certificate, membership } = node.load_certificate(50);

@@ -1,0 +1,48 @@
+"""A node must report `forked` also if the other branch has changed its membership."""
+
+import shutil
+
+import pytest
+
+from cluster import Cluster
+from cluster_operations import rejoin_until_progress, rotate_validator_key
+from polling import poll_until
+from regression import check_regression
+
+RESTORED_INDEXES = range(3)
+
+
+@pytest.mark.extended("takes a minute")
+@pytest.mark.parametrize("has_rotation", [False, True])
+def test_bug_985_node_stays_up_and_reports_the_fork(has_rotation):
+    with Cluster(interval_ms=100) as cluster:
+        stake = cluster.genesis["validators"][0]["stake"]
+        cluster.start_network()
+        cluster.wait_for_blocks(3, 5)
+        cluster.stop_processes(*cluster.indexes)
+        for index in RESTORED_INDEXES:
+            cluster.copy_data_directory(index, cluster.directory / f"backup-{index}")
+        cluster.start_network()
+        cluster.wait_for_blocks(3, 10)
+        cluster.stop_processes(*cluster.indexes)
+        for index in RESTORED_INDEXES:
+            shutil.rmtree(cluster.get_data_directory(index))
+            shutil.copytree(cluster.directory / f"backup-{index}", cluster.get_data_directory(index))
+        cluster.start_nodes(*RESTORED_INDEXES)
+        rejoin_until_progress(cluster, RESTORED_INDEXES)
+        if has_rotation:
+            rotate_validator_key(cluster, 0)
+        else:
+            cluster.record_change(f"membership propose stake 0 {stake + 1}")
+        cluster.wait_for_blocks(0, 30)
+        cluster.stop_processes(*RESTORED_INDEXES)
+        cluster.start_nodes(*cluster.indexes)
+
+        def has_exited() -> bool:
+            return cluster.processes[3].poll() is not None
+
+        poll_until(lambda: has_exited() or cluster.get_status(3, "state") == "forked", 60)
+        # A conflict stops the node after 3 s.
+        poll_until(has_exited, 8)
+        with check_regression():
+            assert cluster.get_status(3, "state") == "forked", cluster.read_log(3).splitlines()[-1]
