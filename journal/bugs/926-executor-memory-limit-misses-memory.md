@@ -11,4 +11,5 @@ A model tester found this gap in the fix of bug 705. A faulty executor held 5 Gi
 
 **Cost.** A custom executor cannot use a memfd. Each sample lists one more directory per process (counted).
 
-**Limits** (by reading). Kernel buffers, and pages of a shared anonymous mapping that were removed from the page tables, are not counted either. That needs a memory cgroup.
+**Limits.** Kernel buffers (by reading), and pages of a shared anonymous mapping that were removed from the page tables, are not counted either. That needs a memory cgroup.
+The expected-failure `test_bug_926_*` in `testing/regressions` holds 5 GiB in such a mapping.

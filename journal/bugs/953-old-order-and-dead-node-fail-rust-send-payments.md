@@ -11,4 +11,4 @@ A shorter timeout with a fallback after any error was rejected by reasoning: on 
 
 **Cost.** None. The old order's lookup still waits for the node that is down, so in a call of up to 16 orders the others are sent in the last 2 s (K28).
 
-**Limit.** A node that answers its probes, but never that search, still fails the call if all the others have pruned the height.
+**Limit.** A node that answers its probes, but never that search, still fails the call if all the others have pruned the height. An expected-failure test shows it.

@@ -11,7 +11,7 @@ A model tester found it in the fix of [bug 920](920-pending-change-recorded-afte
 **Options.** Neither was built. Comparing only the ready validators' quorums checks nothing after a restart of the others. Requiring a ready quorum afterwards lets a validator that every quorum needs
 delay all changes by a false claim, while it keeps voting.
 
-**Limit.** While the ready validators have no quorum, as for two blocks after a restart, the check misses a change that needs any one of several unready validators. It must then assume that most of them vote.
+**Limit.** While the ready validators have no quorum, as for two blocks after a restart, the check misses a change that needs any one of several unready validators. It must then assume that most of them vote. An expected-failure test shows it.
 
 **Test.** `test_bug_955_*` in `protocol/pending_changes.rs`.
 

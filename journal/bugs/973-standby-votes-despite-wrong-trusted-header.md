@@ -11,6 +11,7 @@ A model tester found it. The fix of bug 940 caused it.
 **Options** (by reasoning). Before the state sync the node lacks the memberships to verify a certificate, so one faulty peer could prevent every failover.
 
 **Limit.** A wrong header cannot be told from a pruned one if no connected peer answers with that height within 2 s. A peer with a former quorum's keys can stop a standby whose header is pruned.
+An expected-failure test shows the first case.
 
 **Test.** `testing/regressions/test_bug_973_*`. It failed without the fix.
 

@@ -8,6 +8,7 @@ from cluster import Cluster
 from cluster_operations import wrap_tree_executor
 from devnet_process import require_program
 from polling import poll_until, wait_for_value
+from regression import check_regression, mark_known_bug
 
 FORGED_LINE = "2030-01-01T00:00:00.000000Z ERROR this line is from the executor"
 # It clears the parent-death signal, runs the real executor, and then stays for 20 s.
@@ -59,3 +60,28 @@ def test_bug_705_executor_with_excessive_memory_is_killed():
         wrap_tree_executor(cluster, source)
         cluster.start_nodes(*cluster.indexes)
         assert poll_until(lambda: "MiB of memory, expected at most" in cluster.read_log(3), 20)
+
+
+# The pages of a shared mapping stay allocated after they have left the page tables.
+UNMAPPING_SOURCE = """
+import mmap, subprocess, sys
+executor = subprocess.Popen([sys.argv[1]])
+leak = mmap.mmap(-1, 5 << 30)
+for _ in range(80):
+    leak.write(b'x' * (64 << 20))
+    leak.madvise(mmap.MADV_DONTNEED)
+print('first byte:', leak[:1].decode(), file=sys.stderr, flush=True)
+executor.wait()
+"""
+
+
+@pytest.mark.extended("needs 5 GiB of memory")
+@mark_known_bug(926)
+def test_bug_926_executor_with_excessive_unmapped_memory_is_killed():
+    with Cluster() as cluster:
+        wrap_tree_executor(cluster, UNMAPPING_SOURCE)
+        cluster.start_nodes(*cluster.indexes)
+        error = "MiB of memory, expected at most"
+        wait_for_value(lambda: any(text in cluster.read_log(3) for text in ("first byte: x", error)))
+        with check_regression():
+            assert poll_until(lambda: error in cluster.read_log(3), 10)

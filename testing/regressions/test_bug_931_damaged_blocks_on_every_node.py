@@ -6,6 +6,7 @@ from cluster import Cluster
 from cluster_operations import rotate_validator_key
 from polling import poll_until
 from process_faults import flip_bit
+from regression import check_regression, mark_known_bug
 
 
 @pytest.mark.parametrize("has_rotation", [False, True])
@@ -34,3 +35,22 @@ def test_bug_931_nodes_repair_each_other(has_rotation):
             cluster.start_nodes(*cluster.indexes)
         assert poll_until(lambda: min(map(cluster.get_height, cluster.indexes)) > final_height + 20, 60)
         assert not has_rotation or has_problem
+
+
+@pytest.mark.extended("takes over a minute")
+@pytest.mark.parametrize("height_step", [0, pytest.param(1, marks=mark_known_bug(931))])
+def test_bug_931_nodes_with_trusted_headers_repair_each_other(height_step):
+    with Cluster(interval_ms=50) as cluster:
+        cluster.configure_nodes({"storage.checkpoint_interval": 10_000})
+        cluster.start_network()
+        cluster.wait_for_height(150, *cluster.indexes)
+        for index in cluster.indexes:
+            header = cluster.run_command(f"header {140 + index * height_step}")
+            cluster.configure_nodes({"trusted_header": header}, index)
+        final_height = cluster.get_height()
+        cluster.kill_processes(*cluster.indexes)
+        for index, first_height in enumerate([1, 1, 65, 65]):
+            (cluster.get_data_directory(index) / f"blocks/{first_height:012}.log").unlink()
+        cluster.start_nodes(*cluster.indexes)
+        with check_regression():
+            assert poll_until(lambda: min(map(cluster.get_height, cluster.indexes)) > final_height + 20, 60)

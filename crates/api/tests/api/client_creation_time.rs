@@ -82,6 +82,17 @@ async fn test_bug_907_bound_before_the_history_fails_only_its_own_payment() {
 
 #[tokio::test]
 async fn test_bug_953_pruned_creation_time_fails_no_other_payment_while_a_node_is_down() {
+    check_pruned_creation_time(false).await.unwrap();
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue 953")]
+async fn test_bug_953_pruned_creation_time_fails_no_other_payment_while_a_node_stalls_the_search() {
+    check_pruned_creation_time(true).await.expect("known issue 953");
+}
+
+/// One node has pruned the first payment's creation time. The other is down, unless it only `stalls_search`.
+async fn check_pruned_creation_time(stalls_search: bool) -> Result<(), qledger_client::ClientError> {
     let node = TestNode::with_rules(Rules { max_lifetime_ms: 16_000, ..Rules::default() });
     node.finalize_empty_blocks(100).await;
     let refuse_early_times = |request: Request, next: Next| async move {
@@ -93,10 +104,21 @@ async fn test_bug_953_pruned_creation_time_fails_no_other_payment_while_a_node_i
     };
     let pruned_api =
         serve_router(build_proxy(&node.serve_api().await, |_, _| {}).layer(from_fn(refuse_early_times))).await;
-    let failed_api = serve_router(Router::new().fallback(async || StatusCode::BAD_GATEWAY)).await;
+    let stall_search = |request: Request, next: Next| async move {
+        if request.uri().query().is_some_and(|query| query.starts_with("time_ms=3500")) {
+            std::future::pending::<()>().await;
+        }
+        next.run(request).await
+    };
+    let failed_api = serve_router(match stalls_search {
+        true => build_proxy(&node.serve_api().await, |_, _| {}).layer(from_fn(stall_search)),
+        false => Router::new().fallback(async || StatusCode::BAD_GATEWAY),
+    })
+    .await;
     let client = node.build_client(&[&pruned_api, &failed_api], Duration::from_secs(10));
     let mut payments = [63_500, 155_999]
         .map(|time_ms| Payment { created_at_ms: Some(time_ms), ..Payment::new(1, Reference::ZERO, Action::Cancel) });
-    client.resolve_creation_times(&mut payments).await.unwrap();
+    client.resolve_creation_times(&mut payments).await?;
     assert_eq!(payments.map(|payment| payment.unused_through), [Some(0), Some(95)]);
+    Ok(())
 }

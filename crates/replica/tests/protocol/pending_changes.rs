@@ -11,8 +11,12 @@ use qledger_types::{
 use crate::fixture::{CHAIN_ID, Fixture, Options, build_block, build_nil_prevote, get_validator_key};
 
 fn approve_change(action: ChangeAction) -> Operation {
+    approve_change_by_operators(action, 4)
+}
+
+fn approve_change_by_operators(action: ChangeAction, operator_count: u16) -> Operation {
     let change = Change { sequence: 1, action };
-    let approvals = Vec::from_iter((0..4).map(derive_operator_key).map(|key| Approval {
+    let approvals = Vec::from_iter((0..operator_count).map(derive_operator_key).map(|key| Approval {
         operator_key: key.get_public_key(),
         signature: change.clone().sign(&CHAIN_ID, &key).signature,
     }));
@@ -148,7 +152,11 @@ fn approve_stake_increase() -> Operation {
 
 /// Validators 0, 2 and 3 announce that they can vote, and whether blocks have confirmed their clocks.
 fn announce_clocks(fixture: &mut Fixture, are_confirmed: [bool; 3]) {
-    for (sender, is_clock_confirmed) in [0, 2, 3].into_iter().zip(are_confirmed) {
+    announce_statuses(fixture, [0, 2, 3].into_iter().zip(are_confirmed));
+}
+
+fn announce_statuses(fixture: &mut Fixture, clock_confirmations: impl IntoIterator<Item = (u16, bool)>) {
+    for (sender, is_clock_confirmed) in clock_confirmations {
         let status = PeerStatus {
             finalized_height: 0,
             round: 0,
@@ -176,6 +184,24 @@ fn test_bug_955_change_waits_only_for_an_unready_validator_that_it_needs() {
         fixture.deliver_message(2, Message::Operation(change.clone()));
         assert_eq!(list_proposed_operations(&mut fixture).contains(&change), is_expected, "{are_confirmed:?}");
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue 955")]
+fn test_bug_955_change_waits_if_it_needs_any_one_of_several_unready_validators() {
+    let is_proposed = |unready_ids: &[u16]| {
+        let stakes = [(0, 10), (1, 2), (2, 10), (3, 10), (0, 10), (1, 10), (2, 10), (3, 10)];
+        let tip = qledger_types::testing::build_genesis(&stakes, Hash::ZERO, 1).build_tip();
+        let mut fixture = Fixture::boot_validator(1, Options { tip, ..Options::default() });
+        (4..8).for_each(|id| fixture.deliver_event(Event::PeerConnected(get_validator_key(id))));
+        announce_statuses(&mut fixture, [0, 2, 3, 4, 5, 6, 7].map(|id| (id, !unready_ids.contains(&id))));
+        // Afterwards every quorum needs validator 3 or 7.
+        let change = approve_change_by_operators(ChangeAction::SetStake { validator: 3, stake: 25 }, 8);
+        fixture.deliver_message(2, Message::Operation(change.clone()));
+        list_proposed_operations(&mut fixture).contains(&change)
+    };
+    assert!(is_proposed(&[]) && !is_proposed(&[3, 7]));
+    assert!(!is_proposed(&[0, 3, 7]), "known issue 955");
 }
 
 #[test]
