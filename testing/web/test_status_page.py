@@ -129,6 +129,7 @@ def test_dispute_names_only_the_implementations_of_each_result(page: Page, devne
         {"stake": sum(stakes), "stake_by_implementation": dict(zip(halt["implementations"], stakes, strict=True))}
         for stakes in [(62, 20, 11, 0), (0, 0, 0, 7)]
     ]
+    results = [result | {"evaluation": {"total_stake": 100}} for result in results]
     halt["disputes"] = [{"height": 5, "results": results}]
     page.route("**/v1/halt", lambda route: route.fulfill(json=halt))
     page.goto(devnet.urls[0])
