@@ -6,9 +6,9 @@ mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use qledger_quorum::verify_finality;
+use qledger_quorum::{is_at_least_one_third, verify_finality};
 use qledger_registry::check_block;
-use qledger_types::{Certificate, FinalizedBlock, Height, PublicKey, Registry};
+use qledger_types::{Certificate, FinalizedBlock, Height, PublicKey, Registry, ValidatorId};
 
 use crate::context::Context;
 use crate::outbox::Outbox;
@@ -18,6 +18,10 @@ use crate::{Effect, Report, Timer};
 const FETCH_WINDOW: u64 = 8;
 /// A request that takes this long is repeated to another peer, so that a stalling one costs little.
 const HEDGE_DELAY_MS: u64 = 1000;
+/// The delay is at least this multiple of the fastest recent reply, up to `MAX_HEDGE_DELAY_MS`.
+const HEDGE_REPLY_FACTOR: u64 = 3;
+const MAX_HEDGE_DELAY_MS: u64 = 4000;
+const SLOW_REPLY_TTL_MS: u64 = 30_000;
 const MAX_REQUESTS_PER_HEIGHT: usize = 3;
 /// A peer may not have synced the block yet.
 const UNAVAILABLE_BACKOFF_MS: u64 = 40;
@@ -48,6 +52,10 @@ pub(crate) struct BlockSync {
     unavailable_since_ms: Option<u64>,
     /// How long each validator took to send its latest block, or has failed to. A reconnection does not reset it.
     reply_times_ms: BTreeMap<PublicKey, u64>,
+    /// How long the latest blocks from validators took, newest first.
+    recent_reply_times_ms: [u64; FETCH_WINDOW as usize],
+    /// The validators whose latest block was slow, and until when that counts.
+    slow_reply_expiries_ms: BTreeMap<ValidatorId, u64>,
     /// The validators whose latest request failed after `HEDGE_DELAY_MS`, or lost to a later one. A reconnection keeps them.
     stalled: BTreeSet<PublicKey>,
     /// Those of `stalled` that are not reported yet.
@@ -105,6 +113,29 @@ impl BlockSync {
         reply_ms.max(MIN_ROUND_TRIP_MS)
     }
 
+    fn record_block_reply(&mut self, context: &Context, peer: PublicKey, elapsed_ms: u64) {
+        let Some(validator) = context.peers.get_validator_id(&peer) else { return };
+        self.recent_reply_times_ms.rotate_right(1);
+        self.recent_reply_times_ms[0] = elapsed_ms;
+        if elapsed_ms.saturating_mul(HEDGE_REPLY_FACTOR) > HEDGE_DELAY_MS {
+            self.slow_reply_expiries_ms.insert(validator, context.now.monotonic_ms.saturating_add(SLOW_REPLY_TTL_MS));
+        } else {
+            self.slow_reply_expiries_ms.remove(&validator);
+        }
+    }
+
+    /// On a saturated link every reply is late, and a repetition only lengthens the queue. Slow replies from a third
+    /// of the stake are required, or a validator that claims each height first could raise its own deadline.
+    fn compute_hedge_delay_ms(&self, context: &Context) -> u64 {
+        let membership = context.get_membership();
+        let slow = self.slow_reply_expiries_ms.iter().filter(|(_, expiry_ms)| context.now.monotonic_ms < **expiry_ms);
+        if !is_at_least_one_third(membership.sum_validator_stakes(slow.map(|(id, _)| *id)), membership.sum_stake()) {
+            return HEDGE_DELAY_MS;
+        }
+        let fastest_ms = self.recent_reply_times_ms.into_iter().min().unwrap_or(0);
+        fastest_ms.saturating_mul(HEDGE_REPLY_FACTOR).clamp(HEDGE_DELAY_MS, MAX_HEDGE_DELAY_MS)
+    }
+
     pub fn receive_fetched_block(
         &mut self,
         context: &Context,
@@ -122,6 +153,7 @@ impl BlockSync {
         }
         if reply.is_some() {
             self.stalled.remove(&peer);
+            self.record_block_reply(context, peer, elapsed_ms);
             // Only a comparison tells a stalled peer from a large block on a slow link.
             for (other, other_request_ms) in self.requests.get(&height).cloned().unwrap_or_default() {
                 if other_request_ms.saturating_add(HEDGE_DELAY_MS) <= request_ms {
@@ -211,12 +243,13 @@ impl BlockSync {
         if self.fetched.contains_key(&height) {
             return;
         }
+        let hedge_delay_ms = self.compute_hedge_delay_ms(context);
         let requests = self.requests.entry(height).or_default();
         let mut is_request_due = |counts_stalled: bool| {
             let counted = requests.iter().filter(|(key, _)| counts_stalled || !self.stalled.contains(key));
             // An observer's stalled request must not delay a request to a validator.
             let to_validators = counted.clone().filter(|(key, _)| context.peers.get_validator_id(key).is_some());
-            let hedge_time_ms = to_validators.map(|(_, time_ms)| time_ms.saturating_add(HEDGE_DELAY_MS)).max();
+            let hedge_time_ms = to_validators.map(|(_, time_ms)| time_ms.saturating_add(hedge_delay_ms)).max();
             counted.count() < MAX_REQUESTS_PER_HEIGHT
                 && outbox.timers.poll_timer(Timer::BlockRequestHedge, hedge_time_ms.unwrap_or(0))
         };
@@ -243,7 +276,7 @@ impl BlockSync {
                 let count = self.attempt_counts.entry(height).or_default().entry(peer).or_default();
                 *count = count.saturating_add(1);
             }
-            outbox.timers.start_timer(Timer::BlockRequestHedge, HEDGE_DELAY_MS);
+            outbox.timers.start_timer(Timer::BlockRequestHedge, hedge_delay_ms);
             outbox.push_effect(Effect::FetchBlock { peer, height });
         }
     }

@@ -1,7 +1,7 @@
 //! Scenario families that force the faults behind a bug that the simulation found. No test pins a generated seed: one
 //! RNG draws every delay, so any change in message order gives that seed another schedule.
 
-use qledger_simulator::{Behavior, BugKind, ExecutorBug, Fault, Scenario, run_scenario, run_seeds};
+use qledger_simulator::{Behavior, BugKind, ExecutorBug, Fault, Scenario, ScriptedFault, run_scenario, run_seeds};
 use qledger_types::testing::DEFAULT_STAKES;
 
 /// Runs `seed_count` seeds of the default network after `configure_scenario` has added its faults.
@@ -80,5 +80,63 @@ fn node_returns_after_its_peers_have_rotated_their_keys_and_pruned_their_blocks(
     assert_no_violation(20, |scenario| {
         scenario.add_long_outage();
         scenario.faults = vec![Fault::KeyRotation];
+    });
+}
+
+/// Four validators with equal stakes, of which validator 1 floods its lane for ever.
+fn configure_permanent_flood(scenario: &mut Scenario) {
+    scenario.stakes = vec![(0, 30_000), (1, 30_000), (2, 30_000), (3, 30_000)];
+    scenario.use_small_quotas();
+    (scenario.max_latency_ms, scenario.has_permanent_faults) = (2, true);
+    (scenario.byzantine, scenario.behaviors) = ([1].into(), vec![Behavior::FloodLanes]);
+}
+
+/// Panics with `known issue {bug_number}` if a correct validator signs nothing after the heal.
+fn assert_all_vote_during_flood(bug_number: u32, configure_scenario: impl Fn(&mut Scenario) + Sync) {
+    let summary = run_seeds(0..32, |seed| {
+        let mut scenario = Scenario::build_fault_free(seed, DEFAULT_STAKES.into());
+        configure_permanent_flood(&mut scenario);
+        configure_scenario(&mut scenario);
+        run_scenario(&scenario, false)
+    });
+    let (known, other): (Vec<_>, Vec<_>) =
+        summary.violations.iter().partition(|(_, violation)| violation.ends_with("does not vote"));
+    assert!(other.is_empty(), "{other:?}");
+    assert!(known.is_empty(), "known issue {bug_number} in {} schedules: {known:?}", known.len());
+}
+
+/// The flood leaves no block empty, and the others finalize each one long before node 4 has executed it.
+#[test]
+#[should_panic(expected = "known issue 978")]
+fn test_bug_978_slow_validator_votes_during_a_flood() {
+    assert_all_vote_during_flood(978, |scenario| {
+        scenario.stakes.push((1, 100));
+        scenario.script = vec![(1000, ScriptedFault::SetExecutionDelay { node: 4, delay_ms: 4800 })];
+    });
+}
+
+/// The limit of bug 978: from 10 s on, implementation 0 gives no result, so every quorum needs node 3.
+#[test]
+fn slow_validator_votes_during_a_flood_once_the_quorum_needs_it() {
+    assert_no_violation(8, |scenario| {
+        configure_permanent_flood(scenario);
+        scenario.heal_ms = 15_000;
+        scenario.bug = Some(ExecutorBug { implementation: 0, kind: BugKind::Crash, start_ms: 10_000 });
+        scenario.script = vec![(1000, ScriptedFault::SetExecutionDelay { node: 3, delay_ms: 4800 })];
+        // A flood outlasts the heal only if the honest validators can form a quorum.
+        scenario.stakes[1].1 = 100;
+        scenario.stakes.push((1, 30_000));
+    });
+}
+
+/// The others finalize each block, and stop serving its batches, before the validator without the lane requests them.
+#[test]
+#[should_panic(expected = "known issue 979")]
+fn test_bug_979_validator_votes_while_a_lane_is_withheld_from_it() {
+    assert_all_vote_during_flood(979, |scenario| {
+        (scenario.block_interval_ms, scenario.heal_ms) = (200, 15_000);
+        (scenario.max_sync_ms, scenario.max_execution_ms) = (2, 2);
+        scenario.behaviors.extend([Behavior::WithholdLane, Behavior::Equivocate]);
+        scenario.script = vec![(1000, ScriptedFault::Crash { node: 0, downtime_ms: 12_000 })];
     });
 }

@@ -1,7 +1,7 @@
 use std::sync::Arc;
 
 use qledger_types::testing::{DEFAULT_STAKES, build_block, build_certificate};
-use qledger_types::{Outputs, Records, ValidatorId, Value};
+use qledger_types::{Outputs, Records, Value};
 
 use super::*;
 use crate::test_context::{build_context, collect_effects};
@@ -103,6 +103,47 @@ fn blocks_are_requested_from_the_peers_that_reply_soonest() {
     assert!(count_requests([20, 60, 80], [25, 65, 85])[0] > 180);
     // The nearest peer stays just below the hedge delay.
     assert!(count_requests([20, 60, 80], [HEDGE_DELAY_MS - 1, 65, 85])[0] <= FETCH_WINDOW as usize);
+}
+
+/// The replies of all peers share a link that carries one block per `TRANSFER_MS`, so a full window takes over 1 s.
+#[test]
+fn test_bug_980_saturated_link_carries_few_duplicate_blocks() {
+    const TRANSFER_MS: u64 = 200;
+    const BLOCK_COUNT: u64 = 200;
+    let mut fixture = Fixture::new(&[0, 1, 2], BLOCK_COUNT);
+    let (block, mut replies) = (build_unverified_block(&fixture.context), BTreeSet::new());
+    let (mut time_ms, mut link_free_ms, mut request_count) = (0, 0, 0);
+    while fixture.context.tip.height < BLOCK_COUNT {
+        for (height, peer) in fixture.request_blocks(time_ms) {
+            (link_free_ms, request_count) = (link_free_ms.max(time_ms) + TRANSFER_MS, request_count + 1);
+            replies.insert((link_free_ms, height, peer));
+        }
+        for (_, height, peer) in Vec::from_iter(replies.extract_if(.., |(reply_ms, ..)| *reply_ms <= time_ms)) {
+            fixture.block_sync.receive_fetched_block(&fixture.context, peer, height, Some(block.clone()));
+        }
+        while fixture.block_sync.fetched.contains_key(&fixture.context.get_height()) {
+            Arc::make_mut(&mut fixture.context.tip).height += 1;
+            fixture.block_sync.start_height(fixture.context.get_height());
+        }
+        time_ms += 10;
+    }
+    assert!(request_count <= BLOCK_COUNT * 5 / 4, "{request_count} requests for {BLOCK_COUNT} blocks");
+}
+
+#[test]
+fn hedge_delay_grows_only_while_a_third_of_the_stake_replies_slowly() {
+    let (mut context, mut block_sync) = (build_context(&[(0, 1), (1, 1), (2, 1), (3, 1)], 3), BlockSync::default());
+    for (validator, reply_count, reply_ms, expected_ms) in [
+        (0, FETCH_WINDOW, 900, HEDGE_DELAY_MS),
+        (1, 1, 900, 900 * HEDGE_REPLY_FACTOR),
+        (2, 1, 10, HEDGE_DELAY_MS),
+        (1, FETCH_WINDOW, 20_000, MAX_HEDGE_DELAY_MS),
+    ] {
+        (0..reply_count).for_each(|_| block_sync.record_block_reply(&context, context.get_key(validator), reply_ms));
+        assert_eq!(block_sync.compute_hedge_delay_ms(&context), expected_ms, "{validator}, {reply_ms}");
+    }
+    context.now.monotonic_ms += SLOW_REPLY_TTL_MS;
+    assert_eq!(block_sync.compute_hedge_delay_ms(&context), HEDGE_DELAY_MS);
 }
 
 /// Validators 0 and 1 are nearest, and end each request without a valid block before it would be repeated.
