@@ -50,3 +50,6 @@ It now tests all 17 occurrences, which takes 17 hashes for most transfers instea
 **Cost.** Such an edit takes time in proportion to the batch's age. After about 1,200 blocks with 150,000 transfers, it took 1.34, 0.98 and 1.10 s, against 1.45, 0.44 and 0.88 s without the scan (measured alternately, over loopback, on a loaded machine).
 With four blocks per round trip of 40 ms, a day of 1 s blocks takes at least 14 minutes, and at the peak rate it has 1.3 billion receipts (calculated).
 Any account's row with the same batch id and no marker of another file now stops the edit, which then needs a new batch. After the upgrade, the other commands of earlier releases cannot look up a reference either.
+
+For a batch that began after the upgrade, with a delay of 40 ms per request, an edit took 23, 33 and 48 s at ages of 1,036, 1,547 and 2,290 mostly empty blocks.
+With the second fix it took 1.8, 2.8 and 3.5 s (measured alternately, on a loaded machine). A listed node must have those blocks. A genesis of rule version 3 has no such cost.
