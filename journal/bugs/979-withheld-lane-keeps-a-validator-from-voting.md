@@ -25,7 +25,8 @@ That latency test, with its own seed 0 and five others (simulated):
 | `window_p99_ms` without the change | 440 | 243 | 240 | 239 | 239 | 485 |
 | With it | 275 | 241 | 242 | 241 | 238 | 485 |
 
-`max_batch_wait_ms` omits a wait that ends with a block fetch instead of the batches. So the change may only expose a wait that exists without it, but no trace has confirmed that.
-Seed 5 exceeds the limit either way. The next step is to find the cause of that wait, and then to apply the change.
+`max_batch_wait_ms` omits a wait that ends with a block fetch instead of the batches. Without the change, seed 0 has two such waits: correct nodes 4 and 12 never get the batches of
+height 205, and finalize it 417 and 416 ms after its proposal. So that test passes only because of the omission.
+Seed 5 exceeds the limit either way. The next step is to find why those nodes lack the batches, and then to count such waits and apply the change.
 
 **Test.** `test_bug_979_*` in `testing/simulator/tests/regressions.rs` is expected to fail, and did in 9 of 32 schedules.
