@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from cluster import Cluster
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 OBSERVER_INDEXES, RELAY_INDEX, READ_COUNT = (4, 5), 3, 10
 
@@ -27,7 +27,7 @@ def count_refused_reads(cluster, reader_count):
         return sum(pool.map(count_refusals, OBSERVER_INDEXES[:reader_count]))
 
 
-@pytest.mark.parametrize("reader_count", [pytest.param(2, marks=mark_known_bug(977)), 1])
+@pytest.mark.parametrize("reader_count", [2, 1])
 def test_bug_977_observers_of_one_relay_answer_consecutive_reads(reader_count):
     with Cluster() as cluster:
         refusal_count = count_refused_reads(cluster, reader_count)

@@ -192,7 +192,7 @@ impl Recovery {
         nonce: Hash,
     ) -> Option<Request> {
         if context.validator.is_some() && context.peers.get_validator_id(&peer).is_none() {
-            self.relay.receive_query(context, outbox, peer, nonce);
+            self.relay.receive_query(context, peer, nonce);
         }
         let Some(statement) = self.own_statements.get(&peer).filter(|statement| statement.nonce == nonce) else {
             return Some(Request::AnswerRecovery { nonce });
@@ -319,6 +319,10 @@ impl Recovery {
             let is_abstaining = status.state == State::Abstaining && context.validator.is_some();
             outbox.push_report(Report::CaughtUp { height: context.tip.height, is_abstaining });
         }
+    }
+
+    pub fn relay_next_query(&mut self, context: &Context, outbox: &mut Outbox) {
+        self.relay.relay_next_query(context, outbox);
     }
 
     /// Queries the validators whose statement is missing or may have improved.

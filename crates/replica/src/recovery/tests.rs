@@ -77,7 +77,11 @@ fn repeated_query_of_an_observer_is_relayed_once_per_interval_and_responder() {
     let (context, _, mut recovery) = start_recovery();
     let (observer, nonce) = (derive_validator_key(9).get_public_key(), Hash([9; 32]));
     let query_counts = [(); 3].map(|()| {
-        collect_effects(&context, |outbox| drop(recovery.receive_query(&context, outbox, observer, nonce))).len()
+        collect_effects(&context, |outbox| {
+            recovery.receive_query(&context, outbox, observer, nonce);
+            recovery.relay_next_query(&context, outbox);
+        })
+        .len()
     });
     assert_eq!(query_counts, [0, 1, 0]);
     let forged = Signed { signature: sign_statement(0, nonce, 0).signature, ..sign_statement(1, nonce, 0) };
@@ -86,6 +90,29 @@ fn repeated_query_of_an_observer_is_relayed_once_per_interval_and_responder() {
         collect_effects(&context, |outbox| recovery.receive_statement(&context, outbox, peer, statement).unwrap()).len()
     });
     assert_eq!(answer_counts, [1, 0, 0]);
+}
+
+#[test]
+fn test_bug_977_observers_share_eight_separate_relays_per_second() {
+    for (observer_count, expected_relay_count) in [(1, 4), (2, 4), (8, 4), (16, 2)] {
+        let (mut context, _, mut recovery) = start_recovery();
+        let mut relay_counts = vec![0; usize::from(observer_count)];
+        for now_ms in (0..4250).step_by(25) {
+            context.now.monotonic_ms = now_ms;
+            let effects = collect_effects(&context, |outbox| {
+                for index in (0..observer_count).filter(|_| now_ms.is_multiple_of(250)) {
+                    recovery.receive_query(&context, outbox, PublicKey([index; 32]), Hash([index; 32]));
+                }
+                recovery.relay_next_query(&context, outbox);
+            });
+            for effect in effects {
+                let crate::Effect::Broadcast(Message::RecoveryQuery { nonce }) = effect else { panic!("{effect:?}") };
+                assert!(now_ms.is_multiple_of(125), "relay at {now_ms} ms");
+                relay_counts[usize::from(nonce.0[0])] += 1;
+            }
+        }
+        assert!(relay_counts.iter().all(|count| *count == expected_relay_count), "{relay_counts:?}");
+    }
 }
 
 #[test]

@@ -88,6 +88,7 @@ impl Replica {
         let (context, outbox, votes) = (&self.context, &mut self.outbox, self.consensus.get_votes());
         self.recovery.update_caught_up(context, outbox);
         self.recovery.send_queries(context, outbox, votes.get_valid());
+        self.recovery.relay_next_query(context, outbox);
         // A proof is built for the signer's position, so that must not be changing.
         if !self.signer.is_pending(Purpose::Position)
             && self.signer.poll_idle_status(outbox, Purpose::Recovery).is_some()
