@@ -34,6 +34,33 @@ def test_bug_940_standby_takes_over_after_its_header_is_pruned():
         assert cluster.poll_for_blocks(1, 5, 60)
 
 
+def stop_standby_and_primary_after_pruning(cluster):
+    trusted_height = start_pruning_network(cluster)
+    cluster.start_nodes(STANDBY)
+    wait_for_value(lambda: "node started" in cluster.read_log(STANDBY))
+    cluster.wait_for_pruning(trusted_height, 1, 2, 3)
+    cluster.wait_for_blocks(PRIMARY, 20)
+    cluster.kill_processes(STANDBY, PRIMARY)
+
+
+def test_bug_940_restarted_standby_takes_over_after_its_header_is_pruned():
+    with Cluster(interval_ms=50) as cluster:
+        stop_standby_and_primary_after_pruning(cluster)
+        cluster.start_nodes(STANDBY)
+        assert cluster.poll_for_blocks(1, 5, 60)
+
+
+@pytest.mark.parametrize("settings", [{"trusted_header": f"8:{'ab' * 32}"}, {"replica.resolved_fork_height": 1}])
+def test_bug_940_standby_distrusts_signer_headers_from_before_a_change_of_settings(settings):
+    with Cluster(interval_ms=50) as cluster:
+        stop_standby_and_primary_after_pruning(cluster)
+        cluster.configure_nodes(settings, STANDBY)
+        cluster.start_nodes(STANDBY)
+        # A fallback to the signer's header would follow the first of these errors.
+        wait_for_value(lambda: cluster.read_log(STANDBY).count("no connected peer holds the trusted header") >= 3)
+        assert "trusting the signer's header" not in cluster.read_log(STANDBY)
+
+
 def test_bug_940_standby_without_a_usable_header_yields_the_signer():
     with Cluster(interval_ms=50) as cluster:
         cluster.wait_for_pruning(start_pruning_network(cluster), 1, 2, 3)

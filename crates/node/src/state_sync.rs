@@ -70,10 +70,11 @@ fn build_ledger_options(node: &Arc<Node>) -> LedgerOptions {
 
 /// Returns only with a fatal error.
 pub async fn supervise_ledger(node: &Arc<Node>) -> Result<Infallible> {
+    let wait_start_ms = trust::record_wait_start(node)?;
     let mut opened = open_ledger(node).await?;
     // Repeats whenever the state is damaged, or a replay can resume.
     loop {
-        let ledger = establish_trust(node, opened).await?;
+        let ledger = establish_trust(node, opened, wait_start_ms).await?;
         let starting_point = StartingPoint::new(node, ledger.as_deref())?;
         let mut ledger = match ledger {
             Some(ledger) => ledger,

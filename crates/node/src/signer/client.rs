@@ -4,7 +4,7 @@ use std::net::{Shutdown, TcpStream, ToSocketAddrs};
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -53,7 +53,6 @@ pub struct RemoteSigner {
     loss_handler: OnceLock<Box<dyn Fn() + Send + Sync>>,
     is_busy: AtomicBool,
     lacks_trusted_header: AtomicBool,
-    start_time_ms: u64,
 }
 
 impl RemoteSigner {
@@ -71,7 +70,6 @@ impl RemoteSigner {
             loss_handler: OnceLock::new(),
             is_busy: AtomicBool::new(false),
             lacks_trusted_header: AtomicBool::new(false),
-            start_time_ms: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
         })
     }
 
@@ -101,13 +99,13 @@ impl RemoteSigner {
         self.lacks_trusted_header.store(lacks_trusted_header, Ordering::Relaxed);
     }
 
-    /// The signer's latest finalized header, if it is newer than this process. No replica may be running.
-    pub(crate) fn read_header_since_start(&self) -> Result<Option<Header>> {
+    /// The signer's latest finalized header. No replica may be running.
+    pub(crate) fn read_latest_header(&self) -> Result<Option<Header>> {
         ensure!(!self.is_busy(), BUSY_REASON);
         let Output::Record(record) = self.send_request(&Request::Start)?.result? else {
             bail!("the signer's response to Start has no record");
         };
-        Ok(record.parent.map(|parent| parent.header.clone()).filter(|header| header.time_ms > self.start_time_ms))
+        Ok(record.parent.map(|parent| parent.header.clone()))
     }
 
     /// `handler` is called repeatedly while the signer serves another node, or may do so.

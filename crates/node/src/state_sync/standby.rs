@@ -25,22 +25,24 @@ pub async fn discover_header(peers: &TrustedPeers<Node>, timeout: Duration) -> O
     }
 }
 
-/// Returns the holders of a header that the signer has verified while this node waited, if peers supply no usable one
+/// Returns the holders of a header that the signer has verified since `wait_start_ms`, if peers supply no usable one
 /// for `selected`. Returns `None` if `selected` stays in force.
 pub async fn renew_trusted_header(
     node: &Arc<Node>,
     selected: &TrustedPeers<Node>,
+    wait_start_ms: u64,
     is_usable: impl Fn(&Header) -> bool,
 ) -> Option<Arc<TrustedPeers<Node>>> {
     let signer = node.remote_signer.as_ref()?;
     loop {
         tokio::time::sleep(RETRY_INTERVAL).await;
         let reader = Arc::clone(signer);
-        let Ok(Ok(latest)) = tokio::task::spawn_blocking(move || reader.read_header_since_start()).await else {
+        let Ok(Ok(latest)) = tokio::task::spawn_blocking(move || reader.read_latest_header()).await else {
             continue;
         };
         // The primary may have been the only node to finalize `latest`, but its precommitters have its parent.
         let candidate = latest
+            .filter(|header| header.time_ms > wait_start_ms)
             .map(|header| TrustedHeader { height: header.height.saturating_sub(1), block_hash: header.parent_hash })
             .filter(|trusted| trusted.height > selected.get_trusted_header().height)
             .map(|trusted| Arc::new(TrustedPeers::new(node.clone(), trusted)));

@@ -21,6 +21,8 @@ use crate::node::Node;
 
 /// The last `trusted_header` that the data directory was found to contain. Its block may be pruned since.
 const CONFIRMED_FILE_NAME: &str = "trusted-header";
+/// The unconfirmed `trusted_header`, `resolved_fork_height`, and the time of the first start with both.
+const WAIT_FILE_NAME: &str = "trusted-header-wait";
 /// The height of a conflict that no `trusted_header` has resolved.
 const CONFLICT_FILE_NAME: &str = "history-conflict";
 /// The error that showed that the data directory holds two histories.
@@ -74,9 +76,28 @@ pub fn has_unconfirmed_header(node: &Node) -> Result<bool> {
     Ok(read_marker(node, CONFIRMED_FILE_NAME)? != Some(trusted.to_string()))
 }
 
+/// Returns the Unix time in milliseconds since which a standby has waited for its header. A restart keeps it, unless the
+/// operator has chosen a history again, which the signer's earlier headers may not be of.
+pub fn record_wait_start(node: &Node) -> Result<u64> {
+    let is_waiting = node.remote_signer.is_some() && has_unconfirmed_header(node)?;
+    let Some(trusted) = node.config.trusted_header.filter(|_| is_waiting) else { return Ok(read_time_ms()) };
+    let prefix = format!("{trusted} {} ", node.config.replica.resolved_fork_height);
+    if let Some(time_ms) = read_marker(node, WAIT_FILE_NAME)?.and_then(|text| text.strip_prefix(&prefix)?.parse().ok())
+    {
+        return Ok(read_time_ms().min(time_ms));
+    }
+    let time_ms = read_time_ms();
+    write_marker(node, WAIT_FILE_NAME, &format!("{prefix}{time_ms}"))?;
+    Ok(time_ms)
+}
+
 /// Returns the ledger once it contains the configured header, if there is one, and the stored transition that replaced
 /// its keys. Until then no replica runs.
-pub async fn establish_trust(node: &Arc<Node>, mut ledger: Option<Arc<Ledger>>) -> Result<Option<Arc<Ledger>>> {
+pub async fn establish_trust(
+    node: &Arc<Node>,
+    mut ledger: Option<Arc<Ledger>>,
+    wait_start_ms: u64,
+) -> Result<Option<Arc<Ledger>>> {
     if let Some(message) = read_marker(node, MISMATCH_FILE_NAME)? {
         bail!("the file `{MISMATCH_FILE_NAME}` records an earlier error: {message}");
     }
@@ -102,7 +123,8 @@ pub async fn establish_trust(node: &Arc<Node>, mut ledger: Option<Arc<Ledger>>) 
             |header: &Header| is_exempt || selected.is_none() || is_recent(node, header.time_ms.max(head_time_ms));
         let find_peers = async {
             let may_renew = selected.is_some() && conflict.is_none();
-            let renewed = if may_renew { renew_trusted_header(node, &peers, is_usable).await } else { None };
+            let renewed =
+                if may_renew { renew_trusted_header(node, &peers, wait_start_ms, is_usable).await } else { None };
             let peers = renewed.unwrap_or_else(|| Arc::clone(&peers));
             let header = wait_for_trusted_header(&peers).await.clone();
             (peers, header)
