@@ -22,5 +22,5 @@ A statement does not show that its signer recovers from an old record, so a vali
 **Test.** `test_bug_944_*` in `testing/regressions` and `crates/replica`.
 
 **Cost.** Such an observer refuses submissions until one block after its recovery (not measured). 368 reads of 16 clients through one relay took 0.80 s at the median and at most 1.17 s, and none failed or was stale (measured once, over loopback, on a loaded machine).
-By calculation, some time out if two or more observers depend on one validator. While barriers wait, each relaying validator costs every validator a signature per second.
+Some timed out if two observers depended on one validator ([bug 977](977-two-observers-of-one-relay-time-out.md)).
 An observer that reaches only a minority refuses a read after 2 s instead of at once.

@@ -9,4 +9,7 @@
 **Options.** Neither was built. The node could keep a copy beside its configuration, but that directory is often read-only, or on the same disk.
 `swap --program` could edit `[executors]`, but a tool that manages the file would revert that. The restore procedure now names the manual step.
 
+The command could also write a third copy beside the configuration. Under `deploy/qledger.service` the node cannot update that copy when an edit of `[executors]` ends the replacement.
+A replaced disk could then bring back a cancelled program (bug 609), which is no better. The chain and the signer cannot hold a path that is valid on one host only.
+
 **Test.** `test_bug_952_*` in `testing/regressions`, an expected failure.

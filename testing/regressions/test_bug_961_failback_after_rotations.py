@@ -59,11 +59,9 @@ def test_bug_961_validator_keeps_a_false_history_for_audits_but_does_not_serve_i
         cluster.configure_nodes({"data_dir": "false-data", "storage.retain_heights": None}, 3)
         cluster.start_nodes(3)
         cluster.wait_until_voting(3)
-        assert cluster.get_json(3, path).get("status") != "settled"
-        assert (
-            cluster.wait_for_json(3, "/v1/accounts/2")["balance"]
-            == cluster.wait_for_json(0, "/v1/accounts/2")["balance"]
-        )
+        # The transfer is still valid, so the true history may include it later.
+        assert (cluster.get_json(3, path).get("receipt") or {}).get("height") != receipt["height"]
+        assert cluster.send_request(3, f"/v1/blocks/{receipt['height']}").status != 200
         (saved_path,) = cluster.get_node_directory(3).glob("false-data/unconfirmed-*")
         cluster.run_command(
             f"audit --executor=tree --trusted-header={header} --to-height={header_height}",
