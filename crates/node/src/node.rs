@@ -1,5 +1,6 @@
 //! What the node's threads and tasks share.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -8,7 +9,7 @@ use parking_lot::{Mutex, RwLock};
 use qledger_network::Network;
 use qledger_replica::ReplicaStatus;
 use qledger_storage::{DataDirectory, Ledger};
-use qledger_types::{Genesis, Hash, Membership, SigningKey};
+use qledger_types::{Genesis, Hash, Membership, PublicKey, SigningKey};
 use tokio::sync::watch;
 
 use crate::inbox::Inbox;
@@ -49,6 +50,8 @@ pub struct Node {
     pub status: RwLock<Option<(Arc<ReplicaStatus>, Instant)>>,
     /// `Some` during a state sync.
     pub sync_progress: Mutex<Option<watch::Receiver<qledger_sync::SyncProgress>>>,
+    /// The peers whose own transitions make them validators, while the node is below `resolved_fork_height`.
+    pub later_validators: Mutex<BTreeSet<PublicKey>>,
     /// The first fatal error. It ends the process.
     pub failure: watch::Sender<Option<String>>,
 }

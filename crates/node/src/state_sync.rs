@@ -1,6 +1,7 @@
 //! Opens the ledger and starts the replica, and replaces both whenever state sync beats block catch-up or
 //! the state is damaged.
 
+mod later_validators;
 mod standby;
 mod trust;
 
@@ -16,6 +17,7 @@ use qledger_types::ChainVerifier;
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
 
+pub use self::later_validators::watch_later_validators;
 pub use self::trust::has_unconfirmed_header;
 use self::trust::{StartingPoint, confirm_stored_history, establish_trust};
 use crate::inbox::Input;

@@ -1,5 +1,6 @@
 //! The mesh as `qledger_sync` uses it.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -39,6 +40,10 @@ impl Transport for Node {
     fn get_transfer_budget(&self, height: Height) -> Option<&TransferBudget> {
         let is_finalized = self.get_status().is_some_and(|status| height <= status.finalized_height);
         Some(if is_finalized { &self.backfill_budget } else { &self.catch_up_budget })
+    }
+
+    fn list_later_validators(&self) -> BTreeSet<PublicKey> {
+        self.later_validators.lock().clone()
     }
 
     fn update_membership(&self, membership: &Membership) {

@@ -305,7 +305,7 @@ impl BlockSync {
             let validator = context.peers.get_validator_id(key);
             if (peer.finalized_height >= height || validator.is_some_and(is_signer))
                 // F7: such an observer may be on the abandoned branch.
-                && (validator.is_some() || peer.finalized_height > context.settings.resolved_fork_height)
+                && (validator.is_some() || peer.is_later_validator || peer.finalized_height > context.settings.resolved_fork_height)
                 && (may_ask_stalled || !self.stalled.contains(key))
                 && outbox
                     .timers

@@ -193,6 +193,11 @@ pub enum Event {
         search: ForkSearch,
         stored: Option<StoredCertificate>,
     },
+    /// Whether `peer` is a validator after the last of its own transitions (F7).
+    PeerMembershipVerified {
+        peer: PublicKey,
+        is_validator: bool,
+    },
     /// The reply to [`Effect::FetchState`]: the height of the verified state, or `None` if peers offer no useful one.
     StateFetched {
         height: Option<Height>,

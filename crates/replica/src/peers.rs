@@ -11,6 +11,8 @@ const MAX_DEFERRED_MESSAGES: usize = 8;
 #[derive(Default)]
 pub(crate) struct Peer {
     pub finalized_height: Height,
+    /// Whether its own transitions make it a validator, which the tip may not show yet.
+    pub is_later_validator: bool,
     /// The peer's round at the height after `finalized_height`.
     pub round: Round,
     /// The round of its lock at that height, from a recovery statement.

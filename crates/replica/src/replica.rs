@@ -229,6 +229,11 @@ impl Replica {
                 self.evidence.compare_stored_proposal(context, outbox, stored, received);
             }
             Event::CertificateLoaded { search, stored } => self.continue_fork_search(search, stored),
+            Event::PeerMembershipVerified { peer, is_validator } => {
+                if let Some(peer) = self.context.peers.get_mut(&peer) {
+                    peer.is_later_validator = is_validator;
+                }
+            }
             Event::StateFetched { height } => self.block_sync.receive_fetched_state(context, outbox, height),
             Event::Signer(response) => self.route_signer_response(*response),
             Event::SignerReset => {

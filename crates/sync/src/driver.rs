@@ -87,6 +87,7 @@ async fn run_machine<T: Transport>(
     let (start, mut tasks, mut event) = (Instant::now(), JoinSet::new(), None);
     loop {
         let now_ms = start.elapsed().as_millis() as u64;
+        machine.later_validators = context.transport.list_later_validators();
         let actions = machine.step(now_ms, &context.transport.list_peers(), event.take());
         publish_progress(progress, machine.get_progress(now_ms));
         for action in actions {

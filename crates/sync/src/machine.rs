@@ -109,6 +109,8 @@ enum Stage {
 
 pub(crate) struct Machine {
     pub chain: TrustedChain,
+    /// Validators that `chain` may not name yet.
+    pub later_validators: BTreeSet<PublicKey>,
     settings: SyncSettings,
     local_height: Option<Height>,
     branch_filter: BranchFilter,
@@ -141,6 +143,7 @@ impl Machine {
         settings.max_requests_per_peer = settings.max_requests_per_peer.max(1);
         Self {
             chain,
+            later_validators: BTreeSet::new(),
             settings,
             local_height,
             branch_filter,
@@ -382,12 +385,22 @@ impl Machine {
     /// F7. It precedes the verification, which keeps one tip for each height.
     fn accepts_offer(&self, key: &PublicKey, offer: &Offer) -> bool {
         let Offer::Certified { certified, .. } = offer else { return true };
-        let (header, membership) = (&certified.header, self.chain.get_latest_membership());
-        // Such an offer is judged again after the peer's transitions, which may make it a validator.
-        let needs_transitions =
-            header.membership_epoch >= membership.epoch && header.next_membership_hash != membership.compute_hash();
-        let is_validator = membership.list_active().any(|(_, validator)| validator.key == *key);
-        self.branch_filter.accepts_header(header, is_validator || needs_transitions)
+        self.branch_filter.accepts_header(&certified.header, self.is_validator(key))
+    }
+
+    fn is_validator(&self, key: &PublicKey) -> bool {
+        self.chain.get_latest_membership().find_by_key(key).is_some() || self.later_validators.contains(key)
+    }
+
+    /// F7: block sync may not use an observer below the fork, unless it has a checkpoint above it.
+    fn find_probe_candidate(&self, now_ms: u64) -> Option<PublicKey> {
+        let Stage::Deciding(probe) = &self.stage else { return None };
+        let is_above_fork = self.get_state_height() >= Some(self.branch_filter.resolved_fork_height);
+        let mut candidates =
+            self.peers.iter().filter(|(key, peer)| peer.is_usable(now_ms) && !probe.asked.contains(key));
+        candidates
+            .find(|(key, peer)| is_above_fork || !peer.offered_heights.is_empty() || self.is_validator(key))
+            .map(|(key, _)| *key)
     }
 
     /// F7: the downloaded state at `height` bounds the next download, as the node's own state did.
@@ -432,12 +445,11 @@ impl Machine {
         // After a download, distance is no reason for another one: a slow link would never finish.
         let is_near =
             |height: &Height| self.downloaded.is_some() || best_height - height <= self.settings.max_catch_up_heights;
+        let candidate = self.find_probe_candidate(now_ms);
         if let (Some(height), Stage::Deciding(probe)) = (state_height.filter(is_near), &mut self.stage) {
             if probe.is_found {
                 return self.actions.push(finish);
             }
-            let candidate = self.peers.iter().find(|(key, peer)| peer.is_usable(now_ms) && !probe.asked.contains(key));
-            let candidate = candidate.map(|(key, _)| *key);
             // Blocks are large, so one peer is asked first, and two more for each that fails.
             let is_due = 2 * probe.pending.len() <= probe.asked.len()
                 || now_ms - probe.last_request_ms >= self.settings.hedge_delay_ms;

@@ -1,5 +1,6 @@
 //! Requests to peers, over whatever carries them.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -27,6 +28,11 @@ pub trait Transport: Send + Sync + 'static {
     /// The budget that a transfer of the block at `height` shares with others.
     fn get_transfer_budget(&self, _height: Height) -> Option<&TransferBudget> {
         None
+    }
+
+    /// The peers that [`crate::verify_later_validator`] has accepted.
+    fn list_later_validators(&self) -> BTreeSet<PublicKey> {
+        BTreeSet::new()
     }
 
     /// A state sync verified a later membership, whose validators are worth connecting to.

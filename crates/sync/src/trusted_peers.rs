@@ -160,6 +160,10 @@ impl<T: Transport> Transport for TrustedPeers<T> {
         self.transport.get_transfer_budget(height)
     }
 
+    fn list_later_validators(&self) -> BTreeSet<PublicKey> {
+        self.transport.list_later_validators()
+    }
+
     fn update_membership(&self, membership: &Membership) {
         self.transport.update_membership(membership);
     }

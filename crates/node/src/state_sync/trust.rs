@@ -194,7 +194,7 @@ pub fn list_known_transitions(node: &Node, ledger: Option<&Ledger>) -> Result<Ve
     Ok(transitions)
 }
 
-fn read_tip(node: &Node, ledger: Option<&Ledger>) -> Arc<qledger_types::ChainTip> {
+pub fn read_tip(node: &Node, ledger: Option<&Ledger>) -> Arc<qledger_types::ChainTip> {
     ledger.map_or_else(|| Arc::new(node.genesis.build_tip()), |ledger| ledger.get_head().tip.clone())
 }
 

@@ -1,0 +1,48 @@
+//! Below `resolved_fork_height` a node syncs only from validators, which its own membership may not name yet (F7).
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use qledger_replica::Event;
+use qledger_sync::{Transport, verify_later_validator};
+use qledger_types::{Membership, PublicKey};
+use tokio::task::JoinSet;
+
+use super::trust::read_tip;
+use crate::inbox::Input;
+use crate::node::Node;
+
+const QUERY_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Updates `node.later_validators` and the replica's copy. Each peer's transitions may be of another branch.
+pub async fn watch_later_validators(weak_node: Weak<Node>) {
+    let mut memberships = BTreeMap::<PublicKey, Membership>::new();
+    while let Some(node) = weak_node.upgrade().filter(|node| node.config.replica.resolved_fork_height > 0) {
+        let mut peers = node.list_peers();
+        let tip = read_tip(&node, node.get_ledger().as_deref());
+        let is_below_fork = tip.height < node.config.replica.resolved_fork_height;
+        peers.retain(|peer| is_below_fork && tip.registry.membership.find_by_key(peer).is_none());
+        node.later_validators.lock().retain(|peer| peers.contains(peer));
+        let (mut previous_memberships, mut queries) = (std::mem::take(&mut memberships), JoinSet::new());
+        for peer in peers {
+            let mut membership = previous_memberships.remove(&peer).unwrap_or_else(|| node.genesis.build_membership());
+            let node = Arc::clone(&node);
+            queries.spawn(async move {
+                (peer, verify_later_validator(&*node, node.chain_id, peer, &mut membership).await, membership)
+            });
+        }
+        while let Some(Ok((peer, result, membership))) = queries.join_next().await {
+            memberships.insert(peer, membership);
+            let Ok(is_validator) = result else { continue };
+            if is_validator {
+                node.later_validators.lock().insert(peer);
+            } else {
+                node.later_validators.lock().remove(&peer);
+            }
+            node.inbox.send_control(Input::Event(Event::PeerMembershipVerified { peer, is_validator }, None));
+        }
+        drop(node);
+        tokio::time::sleep(QUERY_INTERVAL).await;
+    }
+}

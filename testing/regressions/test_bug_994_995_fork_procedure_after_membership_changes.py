@@ -1,0 +1,62 @@
+"""Below `resolved_fork_height`, each peer's own transitions decide whether it is a validator (F7)."""
+
+import shutil
+
+import pytest
+
+from cluster import Cluster
+from cluster_operations import add_observer, rotate_validator_key
+from polling import poll_until, wait_for_value
+
+OBSERVER = 4
+
+
+@pytest.mark.parametrize("retain_heights", [None, 64])
+def test_bug_994_emptied_validators_sync_from_a_rotated_holder_of_the_kept_branch(retain_heights):
+    with Cluster(interval_ms=50) as cluster:
+        if retain_heights:
+            cluster.configure_nodes({"storage.checkpoint_interval": 4, "storage.retain_heights": retain_heights})
+        cluster.start_network()
+        rotate_validator_key(cluster, 3)
+        if retain_heights:
+            cluster.wait_for_pruning(1, 3)
+        kept_height = cluster.get_height(3)
+        expected_block = cluster.wait_for_json(3, f"/v1/blocks/{kept_height}")
+        cluster.stop_processes(3, 0, 1, 2)
+        cluster.configure_nodes({"replica.resolved_fork_height": kept_height + 1000})
+        for index in range(3):
+            shutil.rmtree(cluster.get_data_directory(index))
+        cluster.start_nodes(*cluster.indexes)
+        assert poll_until(lambda: cluster.get_height(0) >= kept_height, 60)
+        cluster.wait_for_blocks(0, 3)
+        if not retain_heights:
+            assert cluster.wait_for_json(0, f"/v1/blocks/{kept_height}") == expected_block
+
+
+def test_bug_995_observers_abandoned_transition_refutes_no_state_of_the_kept_branch():
+    with Cluster("--max-lifetime-ms=5000", interval_ms=50) as cluster:
+        add_observer(cluster, OBSERVER)
+        cluster.configure_nodes({"storage.checkpoint_interval": 4}, *range(5))
+        cluster.start_nodes(OBSERVER)
+        cluster.start_network()
+        cluster.record_change("membership propose stake 3 71000")
+        cluster.wait_for_height(cluster.get_height(0) + 70, OBSERVER)
+        cluster.stop_processes(OBSERVER)
+        fork_height = cluster.get_height(0) + 10
+        cluster.stop_processes(*cluster.indexes)
+
+        # The kept branch starts at the genesis, and has no membership change.
+        cluster.configure_nodes({"replica.resolved_fork_height": fork_height}, *range(5))
+        cluster.configure_nodes({"storage.retain_heights": 64})
+        for index in cluster.indexes:
+            shutil.rmtree(cluster.get_data_directory(index))
+        cluster.start_network()
+        cluster.wait_for_pruning(1, 1, 2, 3)
+        cluster.wait_for_height(fork_height, 1)
+        cluster.start_nodes(OBSERVER)
+        wait_for_value(lambda: cluster.get_height(OBSERVER))
+        cluster.stop_processes(0)
+        shutil.rmtree(cluster.get_data_directory(0))
+        expected_height = cluster.get_height(1) + 5
+        cluster.start_nodes(0)
+        assert poll_until(lambda: cluster.get_height(0) >= expected_height, 60)
