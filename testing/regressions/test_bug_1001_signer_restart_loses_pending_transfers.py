@@ -10,7 +10,6 @@ from cluster_clients import create_genesis_sender, submit_transactions
 from cluster_operations import configure_remote_signer
 from polling import wait_for_value
 from qledger import Transfer
-from regression import check_regression, mark_known_bug
 
 PRIMARY, STANDBY, RECIPIENT, RESTART_COUNT = 2, 4, 500, 10
 
@@ -56,9 +55,7 @@ def count_lost_transfers(cluster):
 
 
 @pytest.mark.extended("takes two minutes")
-@mark_known_bug(1001)
 def test_bug_1001_signer_restart_loses_no_pending_transfer():
     with Cluster() as cluster:
         lost_count = count_lost_transfers(cluster)
-        with check_regression():
-            assert lost_count == 0
+        assert lost_count == 0

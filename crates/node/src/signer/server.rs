@@ -26,6 +26,11 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A takeover has failed if the new node reaches no validator for this long. It covers several attempts to dial each.
 const ISOLATION_TIMEOUT: Duration = Duration::from_secs(10);
+/// The incarnation of the node that was admitted last.
+const LAST_CLIENT_FILE_NAME: &str = "last-client";
+/// After a start, only that node is admitted for this long. If a standby replaced it at once, it would leave the mesh
+/// before it has forwarded its accepted transfers (C27).
+const RECONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// `accept` fails at once, and again, while the process is out of file descriptors.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
@@ -45,6 +50,8 @@ struct Client {
     admission_time: Instant,
     /// Whether it has reported a session with a validator since `admission_time`.
     has_reached_validator: bool,
+    /// It was admitted before the signer's start, and has not connected since.
+    is_reconnecting: bool,
     /// By [`Purpose`].
     sockets: [Weak<TcpStream>; 2],
 }
@@ -64,6 +71,7 @@ pub struct SignerServer {
     client_keys: Vec<PublicKey>,
     signer: Mutex<LocalSigner>,
     client: Mutex<Client>,
+    last_client_path: PathBuf,
 }
 
 impl SignerServer {
@@ -77,6 +85,8 @@ impl SignerServer {
         let directory = DataDirectory::open(&data_directory, chain_id)?;
         crate::access::restrict_data_dir(&data_directory)?;
         let signer = LocalSigner::open(&genesis, key.clone(), Arc::new(ChainVerifier(chain_id)), directory)?;
+        let last_client_path = data_directory.join(LAST_CLIENT_FILE_NAME);
+        let last_incarnation = std::fs::read_to_string(&last_client_path).ok().and_then(|text| text.parse().ok());
         Ok(Arc::new(Self {
             listener,
             tls: Tls::new(key.clone())?,
@@ -85,12 +95,14 @@ impl SignerServer {
             client_keys,
             signer: Mutex::new(signer),
             client: Mutex::new(Client {
-                incarnation: 0,
+                incarnation: last_incarnation.unwrap_or(0),
                 last_frame_time: Instant::now(),
                 admission_time: Instant::now(),
                 has_reached_validator: false,
+                is_reconnecting: last_incarnation.is_some(),
                 sockets: Default::default(),
             }),
+            last_client_path,
         }))
     }
 
@@ -178,13 +190,20 @@ impl SignerServer {
         ensure!(hello.version == WIRE_VERSION, "the node's wire version is {}, expected {WIRE_VERSION}", hello.version);
         ensure!(hello.chain_id == self.chain_id, "the node's chain is {}, expected {}", hello.chain_id, self.chain_id);
         let mut client = self.client.lock();
-        if client.incarnation != hello.incarnation {
+        let is_other_node = client.incarnation != hello.incarnation;
+        if is_other_node || client.is_reconnecting {
+            let is_reserved = client.is_reconnecting && client.admission_time.elapsed() < RECONNECT_TIMEOUT;
+            ensure!(!(is_other_node && is_reserved), BUSY_REASON);
             let is_connected = client.sockets.iter().any(|socket| socket.strong_count() > 0);
             let is_silent = client.last_frame_time.elapsed() > SILENCE_TIMEOUT;
             ensure!(!is_connected || is_silent || client.has_failed_takeover(), BUSY_REASON);
             client.sockets.iter().for_each(close_socket);
             (client.incarnation, client.admission_time) = (hello.incarnation, Instant::now());
-            client.has_reached_validator = false;
+            (client.has_reached_validator, client.is_reconnecting) = (false, false);
+            // Not synced: during a reboot, the node has the time to forward its transfers.
+            if let Err(error) = std::fs::write(&self.last_client_path, hello.incarnation.to_string()) {
+                tracing::warn!(path = %self.last_client_path.display(), %error, "cannot record the admitted node");
+            }
             tracing::info!(address = %socket.peer_addr()?, %client_key, "a node connected");
         }
         client.last_frame_time = Instant::now();
