@@ -12,7 +12,8 @@ A model tester found it. The first cause came with the fix of bug 911. 04284e4 h
 
 **Cost.** Up to 4 s and one opening of the ledger for each gap above which no peer supplies blocks (counted).
 
-**Limits.** A waiting node serves only if it stores the trusted header (see bug 967), and only to peers that wait for the same header.
-So nodes with different `trusted_header` settings still wait for each other, which an expected-failure test shows.
+**Limits.** A waiting node serves only if it stores the trusted header (see bug 967), because its blocks could otherwise be of a false history.
+So the chain still halts if the only holders of a block have lost the block of a new `trusted_header`, which an expected-failure test shows.
+Nodes with different `trusted_header` settings waited for each other until the fix of bug 1000.
 
 **Test.** `testing/regressions/test_bug_931_*.py`.

@@ -38,14 +38,16 @@ def test_bug_931_nodes_repair_each_other(has_rotation):
 
 
 @pytest.mark.extended("takes over a minute")
-@pytest.mark.parametrize("height_step", [0, pytest.param(1, marks=mark_known_bug(931))])
-def test_bug_931_nodes_with_trusted_headers_repair_each_other(height_step):
+@pytest.mark.parametrize(
+    ("trusted_height", "height_step"), [(140, 0), (140, 1), pytest.param(100, 0, marks=mark_known_bug(931))]
+)
+def test_bug_931_nodes_with_trusted_headers_repair_each_other(trusted_height, height_step):
     with Cluster(interval_ms=50) as cluster:
         cluster.configure_nodes({"storage.checkpoint_interval": 10_000})
         cluster.start_network()
         cluster.wait_for_height(150, *cluster.indexes)
         for index in cluster.indexes:
-            header = cluster.run_command(f"header {140 + index * height_step}")
+            header = cluster.run_command(f"header {trusted_height + index * height_step}")
             cluster.configure_nodes({"trusted_header": header}, index)
         final_height = cluster.get_height()
         cluster.kill_processes(*cluster.indexes)
