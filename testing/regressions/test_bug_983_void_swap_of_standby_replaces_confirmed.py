@@ -2,11 +2,10 @@
 
 from cluster import Cluster
 from polling import wait_for_value
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 from test_bug_927_unconfirmed_swap_replaces_confirmed import PRIMARY, STANDBY, start_primary_and_standby
 
 
-@mark_known_bug(983)
 def test_bug_983_confirmed_swap_survives_a_failover_to_a_standby_with_a_void_one():
     with Cluster() as cluster:
         start_primary_and_standby(cluster)

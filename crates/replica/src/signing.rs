@@ -45,6 +45,8 @@ pub(crate) struct SignerClient {
     stored_declaration: Option<Signed<Declaration>>,
     /// Whether it is invalid at the tip, as after the replacement of the operator key.
     is_stored_declaration_revoked: bool,
+    /// Whether the own swap waits while [`Self::has_unverifiable_declaration`] holds.
+    pub is_swap_deferred: bool,
 }
 
 impl SignerClient {
@@ -60,6 +62,7 @@ impl SignerClient {
             key_failure: None,
             stored_declaration: None,
             is_stored_declaration_revoked: false,
+            is_swap_deferred: false,
         };
         client.start_signer(context, outbox);
         client
@@ -88,6 +91,22 @@ impl SignerClient {
     pub fn verify_stored_declaration(&mut self, context: &Context) {
         self.is_stored_declaration_revoked = (self.stored_declaration.as_ref())
             .is_some_and(|stored| verify_declaration(context.get_membership(), &*context.verifier, stored).is_err());
+    }
+
+    pub fn store_declaration(&mut self, context: &Context, outbox: &mut Outbox, declaration: Signed<Declaration>) {
+        self.is_swap_deferred = self.has_unverifiable_declaration(context);
+        if !self.is_swap_deferred {
+            self.send_request(outbox, Purpose::Declaration, Request::StoreDeclaration(declaration));
+        }
+    }
+
+    pub fn get_stored_declaration(&self) -> Option<&Signed<Declaration>> {
+        self.stored_declaration.as_ref()
+    }
+
+    /// Whether the stored declaration may have the operator key of a block that only the signer has seen.
+    pub fn has_unverifiable_declaration(&self, context: &Context) -> bool {
+        self.is_stored_declaration_revoked && self.status.is_some_and(|status| status.height > context.get_height())
     }
 
     /// The unrecorded swap with which a standby would vote.

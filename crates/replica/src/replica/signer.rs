@@ -46,16 +46,23 @@ impl Replica {
             let request = Request::ForgetAbandonedVotes { fork_height };
             self.signer.send_request(&mut self.outbox, Purpose::Recovery, request);
         }
-        // SW7. An invalid signature does not show that the record is older: this node may lack the block with its key.
-        let has_changed = self.signer.set_stored_declaration(&self.context, record.declaration.clone());
+        self.reconcile_swaps(record.declaration.clone());
+        record.lock.iter().for_each(|lock| self.context.record_stored_votes(&lock.certificate));
+        self.consensus.restore_record(&self.context, record);
+    }
+
+    /// SW7. An invalid signature does not show that `stored` is older: this node may lack the block with its key.
+    fn reconcile_swaps(&mut self, stored: Option<Signed<Declaration>>) {
+        let has_changed = self.signer.set_stored_declaration(&self.context, stored.clone());
+        self.signer.is_swap_deferred = false;
         let is_older = |stored: &Signed<Declaration>, own: &Signed<Declaration>| {
             stored.sequence < own.sequence || (!has_changed && stored != own)
         };
         let own = self.execution.get_own_declaration(&self.context).cloned();
-        match (own, record.declaration.clone()) {
+        match (own, stored) {
             // The signer has not received the latest swap.
             (Some(own), stored) if stored.as_ref().is_none_or(|stored| is_older(stored, &own)) => {
-                self.signer.send_request(&mut self.outbox, Purpose::Declaration, Request::StoreDeclaration(own));
+                self.signer.store_declaration(&self.context, &mut self.outbox, own);
             }
             (own, Some(stored)) => {
                 let is_superseded = own.is_some_and(|own| own != stored);
@@ -73,8 +80,6 @@ impl Replica {
             }
             _ => {}
         }
-        record.lock.iter().for_each(|lock| self.context.record_stored_votes(&lock.certificate));
-        self.consensus.restore_record(&self.context, record);
     }
 
     pub(super) fn observe_own_vote(&mut self, vote: Signed<Vote>) {
@@ -85,6 +90,12 @@ impl Replica {
 
     /// Moves the signer to the current height and round, and through its recovery.
     pub(super) fn advance_signer(&mut self) {
+        if self.signer.is_swap_deferred
+            && self.signer.get_status().is_some()
+            && !self.signer.has_unverifiable_declaration(&self.context)
+        {
+            self.reconcile_swaps(self.signer.get_stored_declaration().cloned());
+        }
         let (context, outbox, votes) = (&self.context, &mut self.outbox, self.consensus.get_votes());
         self.recovery.update_caught_up(context, outbox);
         self.recovery.send_queries(context, outbox, votes.get_valid());

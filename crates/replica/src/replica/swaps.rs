@@ -1,11 +1,9 @@
 //! Applies the own operator's declarations, and relays those of other validators (SW3).
 
 use qledger_quorum::verify_declaration;
-use qledger_signer::Request;
 use qledger_types::{Declaration, Message, Operation, Signed, SwapState};
 
 use super::Replica;
-use crate::signing::Purpose;
 
 /// How many validators relay a declaration whose own validator is not connected to this node.
 const RELAY_COUNT: usize = 3;
@@ -67,10 +65,9 @@ impl Replica {
             self.evidence.record_declaration(&self.context, declaration.clone());
             self.evidence.store_operations(&self.context, &mut self.outbox);
             self.execution.swap_primary(declaration.clone());
-            // SW7: an unread record may hold another node's swap, so `restore_record` decides.
+            // SW7: an unread record may hold another node's swap, so `reconcile_swaps` decides.
             if self.signer.get_status().is_some() {
-                let request = Request::StoreDeclaration(declaration);
-                self.signer.send_request(&mut self.outbox, Purpose::Declaration, request);
+                self.signer.store_declaration(&self.context, &mut self.outbox, declaration);
             }
         }
     }
