@@ -465,7 +465,8 @@ impl Lanes {
             let get_key = |membership: &Membership| membership.get_active(id).map(|validator| validator.key);
             let is_stale = stale_ordinal.is_some_and(|ordinal| lane.has_batch_through(ordinal));
             if is_stale || get_key(&self.membership) != get_key(&registry.membership) {
-                orphans.cleared_branch = lane.list_preferred();
+                let add_count = |tip| (tip, lane.get_entry(&tip).map_or(0, |entry| entry.transaction_count));
+                orphans.cleared_branch = lane.list_preferred().into_iter().map(add_count).collect();
                 orphans.certain.extend(lane.clear_batches());
             }
             if orphans != Orphans::default() {
