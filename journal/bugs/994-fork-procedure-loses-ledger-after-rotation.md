@@ -17,3 +17,17 @@ A model tester found it on 50419b25. The fix of bug 963 caused it.
 **Test.** `test_bug_994_*` in `testing/regressions`. Its case without pruning failed without the fix. The tester's script passes.
 
 **Cost** (counted). One request per second to each such peer, only while the node is below `resolved_fork_height`.
+
+## `node rejoin`
+
+**Cause.** The permit ignored peers that block sync had not used yet, or may not use: an observer below the fork, or a peer that needs a state sync.
+
+**Fix** (C20). Before it accepts a permit, the node asks each connected peer for a certified header above its tip. The command waits while one is proven, and exits with 3 after two minutes without a block.
+
+**Options** (by reasoning). Refusing on a claimed height would let any peer block a rejoin without a certificate, and also the runbook's rejoin beside a validator of the abandoned branch.
+
+**Limits.** The check runs once per permit, so a peer that connects afterwards does not revoke it. If every validator is emptied, they need no permit, and start from the genesis.
+
+**Test.** `test_bug_994_rejoin_waits_while_a_peer_proves_later_blocks`.
+
+**Cost** (counted). Up to four requests per peer and attempt, and 10 s if a peer does not answer. A peer that proves a block and withholds it blocks the rejoin until it is disconnected.

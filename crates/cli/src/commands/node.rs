@@ -16,10 +16,12 @@ use qledger_types::{Genesis, PublicKey, Rejoin, Signable, SigningKey};
 
 use super::executor::BuiltInExecutor;
 use super::genesis::accounts::open_genesis_checkpoint;
-use crate::output::{ExitStatusContext, UNKNOWN_OUTCOME_STATUS, mark_pin_error, print_line};
+use crate::output::{ExitStatusContext, UNKNOWN_OUTCOME_STATUS, mark_pin_error, print_line, print_progress};
 
 /// Counts from the node's latest block.
 const REJOIN_TIMEOUT: Duration = Duration::from_secs(120);
+/// Each attempt makes the node query all of its peers.
+const REJOIN_RETRY_DELAY: Duration = Duration::from_millis(500);
 /// How long a node that has just started may take to create its admin socket.
 const SOCKET_TIMEOUT: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -192,17 +194,37 @@ fn permit_rejoin(config: &Config, operator_key: &dyn SigningKey) -> Result<()> {
     let validator = status.validator.context("the node is no validator")?;
     ensure!(!was_signer_active, "validator {validator} is not abstaining or recovering, so it needs no rejoin");
     let (mut permitted_height, mut deadline) = (None, Instant::now() + REJOIN_TIMEOUT);
+    let (mut unaccepted_permit, mut later_block) = (None, None);
     while !status.is_signer_active {
         let height = status.height + 1;
         if permitted_height.replace(height) != Some(height) {
             deadline = Instant::now() + REJOIN_TIMEOUT;
-            let result = admin.submit_rejoin(Rejoin { validator, height }.try_sign(&status.chain_id, operator_key)?);
-            // A node that catches up refuses the permission for a height that it has left.
-            if admin.get_status().is_ok_and(|later| later.height == status.height) {
-                result?;
+            unaccepted_permit = Some(Rejoin { validator, height }.try_sign(&status.chain_id, operator_key)?);
+        }
+        if let Some(permit) = unaccepted_permit.clone() {
+            match admin.submit_rejoin(permit) {
+                Ok(Ok(())) => (unaccepted_permit, later_block) = (None, None),
+                Ok(Err(description)) => {
+                    if later_block.is_none() {
+                        print_progress!("waiting for the node to catch up: {description}");
+                    }
+                    later_block = Some(description);
+                    std::thread::sleep(REJOIN_RETRY_DELAY);
+                }
+                Err(error) if admin.get_status().is_ok_and(|later| later.height == status.height) => return Err(error),
+                // A node that catches up refuses the permission for a height that it has left.
+                Err(_) => {}
             }
         }
         if Instant::now() >= deadline {
+            if let Some(description) = later_block {
+                let reason = anyhow!(
+                    "{description}, and none arrived within {REJOIN_TIMEOUT:?}. A rejoin would fork the chain. Set \
+                     trusted_header to that peer's head, or disconnect it if its branch is abandoned. Running this \
+                     command again is safe"
+                );
+                return Err(reason).with_exit_status(UNKNOWN_OUTCOME_STATUS, "the node has not caught up");
+            }
             let reason = anyhow!(
                 "validator {validator} does not vote at height {height} after {REJOIN_TIMEOUT:?}. It must catch up, and \
                  get answers from over 2/3 of the stake. Running this command again is safe"

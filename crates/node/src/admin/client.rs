@@ -47,8 +47,12 @@ impl AdminClient {
         self.send_request(AdminRequest::SubmitOperation(operation), REPLY_TIMEOUT).map(drop)
     }
 
-    pub fn submit_rejoin(&self, rejoin: Signed<Rejoin>) -> Result<()> {
-        self.send_request(AdminRequest::Rejoin(rejoin), REPLY_TIMEOUT).map(drop)
+    /// The inner error names a peer whose blocks the node must fetch first.
+    pub fn submit_rejoin(&self, rejoin: Signed<Rejoin>) -> Result<Result<(), String>> {
+        match self.send_request(AdminRequest::Rejoin(rejoin), REPLY_TIMEOUT)? {
+            AdminReply::Behind(description) => Ok(Err(description)),
+            _ => Ok(Ok(())),
+        }
     }
 
     pub fn export_dispute(&self, output_directory: &Path) -> Result<DisputeExport> {

@@ -3,6 +3,7 @@
 
 mod client;
 mod export;
+mod later_blocks;
 pub(crate) mod saved_dispute;
 mod server;
 
@@ -131,6 +132,8 @@ pub enum AdminReply {
     Accepted,
     Dispute(Box<DisputeExport>),
     Refused(String),
+    /// A rejoin was not accepted, because the named peer has later blocks.
+    Behind(String),
 }
 
 #[derive(Serialize, Deserialize)]

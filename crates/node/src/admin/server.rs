@@ -19,6 +19,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use super::export::export_dispute;
+use super::later_blocks::describe_later_block;
 use super::{
     ADMIN_VERSION, AdminReply, AdminRequest, AdminStatus, Envelope, MAX_ADMIN_MESSAGE_BYTES, ProgramReplacement,
     SOCKET_NAME, use_socket_path,
@@ -116,6 +117,12 @@ async fn answer_request(node: &Arc<Node>, request: AdminRequest) -> Result<Admin
             tracing::info!("accepted an operation from the operator");
         }
         AdminRequest::Rejoin(rejoin) => {
+            let copy = rejoin.clone();
+            submit_events(node, move |replica| replica.check_rejoin(&copy).map(|()| Vec::new())).await?;
+            let tip = node.get_ledger().context("the node is replacing its state")?.get_head().tip.clone();
+            if let Some(description) = describe_later_block(node, &tip).await {
+                return Ok(AdminReply::Behind(description));
+            }
             submit_events(node, |replica| replica.check_rejoin(&rejoin).map(|()| vec![Event::Rejoin(rejoin)])).await?;
             tracing::info!("accepted a rejoin from the operator");
         }

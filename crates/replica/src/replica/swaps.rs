@@ -16,6 +16,8 @@ impl Replica {
             declaration: self
                 .execution
                 .get_vote_declaration(&self.context)
+                // Until then, a block that this node lacks may have used the sequence.
+                .filter(|_| self.recovery.is_caught_up())
                 .and_then(|declaration| self.select_confirmed_swap(declaration.content)),
             contradicted: self.contradictions.list_contradicted().collect(),
             unusable: self.execution.list_unusable(&self.context),

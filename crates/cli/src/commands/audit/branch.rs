@@ -37,6 +37,10 @@ pub fn select_branch(
         match block_hash {
             Some(Ok(hash)) => match listing.find_branch(height, hash)? {
                 Some(branch) => (segments.start, found) = (segment + 1, Some((height, branch))),
+                // The store may start, or have a gap, below the audited heights.
+                None if height < arguments.from_height && listing.read_block(height)?.is_none() => {
+                    segments.start = segment + 1;
+                }
                 None => segments.end = segment,
             },
             // The nodes have pruned that height, and thus every lower one.
