@@ -188,8 +188,8 @@ fn wait_for_registered_keys(
 fn permit_rejoin(config: &Config, operator_key: &dyn SigningKey) -> Result<()> {
     let admin = AdminClient::new(&config.data_dir);
     let first_status = wait_for_status(&admin)?;
-    // A signer that recovers by itself while the node catches up is a success.
-    let was_signer_active = first_status.is_signer_active;
+    // A signer that recovers by itself while the node catches up is a success. An observer never abstains.
+    let was_signer_active = first_status.validator.is_some() && first_status.is_signer_active;
     let mut status = wait_for_registered_keys(&admin, first_status, operator_key.get_public_key())?;
     let validator = status.validator.context("the node is no validator")?;
     ensure!(!was_signer_active, "validator {validator} is not abstaining or recovering, so it needs no rejoin");
