@@ -14,7 +14,7 @@ use crate::error::{ApiError, ApiResult};
 use crate::extract::MAX_BINARY_BODY_BYTES;
 use crate::signature_check::SignatureCheck;
 
-/// An export for a member with 600,000 accounts holds up to 70 MB.
+/// An export holds a block's entries (up to 208 MiB), or a snapshot (70 MB for 600,000 accounts).
 const MAX_EXPORTS: u32 = 16;
 /// Of all members together, beyond each one's `GUARANTEED_OPEN_REQUESTS`.
 const MAX_OPEN_REQUESTS: u32 = 65_536;
@@ -77,8 +77,11 @@ impl Resources {
         Self {
             streams: self.streams.create_share(0),
             exports: self.exports.create_share(0),
-            waiting_transactions: self.waiting_transactions.create_share(MAX_SUBMISSION_TRANSACTIONS as u32),
-            request_bytes: self.request_bytes.create_share(MAX_BINARY_BODY_BYTES as u32),
+            // Both guarantees hold the largest submission.
+            waiting_transactions: (self.waiting_transactions.create_share(MAX_SUBMISSION_TRANSACTIONS as u32))
+                .with_parent(&self.waiting_transactions, MAX_SUBMISSION_TRANSACTIONS),
+            request_bytes: (self.request_bytes.create_share(MAX_BINARY_BODY_BYTES as u32))
+                .with_parent(&self.request_bytes, MAX_BINARY_BODY_BYTES),
             response_bytes: self
                 .response_bytes
                 .create_share(0)
@@ -144,5 +147,34 @@ impl Member {
             Ok(Err(refusal)) => Err(build_error().with_retry_after(refusal.wait_time_from(limiter.clock().now()))),
             Err(_) => Err(build_error()),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Two members fill the budget. A third must still be able to reserve `unit_count`, and no more.
+    fn assert_guaranteed_share(get_budget: fn(&Resources) -> &Budget, unit_count: usize) {
+        let resources = Resources::new(&Limits::default());
+        let [first, second, third] = std::array::from_fn(|_| get_budget(&resources.create_shares()).clone());
+        let mut reservations = Vec::new();
+        for (share, count) in [(&first, 1024), (&second, 1024), (&second, 1)] {
+            reservations.extend(std::iter::from_fn(|| share.reserve_units(count).ok()));
+        }
+        assert!(get_budget(&resources).reserve_units(1).is_err());
+        let reservation = third.reserve_units(unit_count);
+        assert!(reservation.is_ok(), "the third member was refused {unit_count} units of {}", third.get_name());
+        assert!([first, second, third].iter().all(|share| share.reserve_units(1).is_err()));
+    }
+
+    #[test]
+    fn test_bug_1006_largest_submission_fits_when_others_fill_max_request_bytes() {
+        assert_guaranteed_share(|resources| &resources.request_bytes, MAX_BINARY_BODY_BYTES);
+    }
+
+    #[test]
+    fn test_bug_1006_largest_submission_fits_when_others_fill_max_waiting_transactions() {
+        assert_guaranteed_share(|resources| &resources.waiting_transactions, MAX_SUBMISSION_TRANSACTIONS);
     }
 }

@@ -92,7 +92,6 @@ pub async fn find_payments(
     headers: HeaderMap,
     body: Body,
 ) -> ApiResult<Json<PaymentList>> {
-    // The body is kept until the answer, so that a waiting lookup counts against `max_request_bytes`.
     let body = read_body(&context, &caller.member, body, MAX_LOOKUP_BODY_BYTES).await?;
     let keys: Vec<PaymentKey> = serde_json::from_slice(&body)
         .map_err(|error| ApiError::from_request(format!("the body is not a list of payments: {error}")))?;
@@ -101,7 +100,11 @@ pub async fn find_payments(
         return Err(ApiError::new(ErrorCode::BodyTooLarge, message));
     }
     caller.member.charge_transactions(keys.len())?;
-    let payments: Vec<_> = keys.into_iter().map(|key| PaymentId { from: key.from, reference: key.reference }).collect();
+    let payments: Box<[_]> =
+        keys.into_iter().map(|key| PaymentId { from: key.from, reference: key.reference }).collect();
+    // While it waits for a height or a worker, a lookup holds only `payments`.
+    drop(body);
+    let _reservation = caller.member.resources.request_bytes.reserve_units(size_of_val(&*payments))?;
     let ledger = context.get_ledger_for_read(query.min_height).await?;
     if is_earlier_client(&headers) && query.min_height.is_some() {
         require_current_rules(&context, &ledger).await?;

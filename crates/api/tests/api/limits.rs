@@ -7,7 +7,7 @@ use std::time::Duration;
 use qledger_api::{ApiConfig, ApiServer, Limits};
 use qledger_client::{ConnectionOptions, RawClient};
 use qledger_schema::{ErrorCode, MAX_SUBMISSION_TRANSACTIONS, Outcome, Refusal, StreamCursor};
-use qledger_types::TransactionId;
+use qledger_types::{PaymentId, TransactionId};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
@@ -132,7 +132,7 @@ async fn test_bug_984_waiting_lookup_counts_against_max_request_bytes() {
     let body = format!(r#"[{{"from":1,"reference":"{}"}}]"#, "ab".repeat(16));
     let head = "POST /v1/payments/lookup?min_height=1 HTTP/1.1\r\nhost: a";
     let mut socket = connect_socket(&api, &format!("{head}\r\ncontent-length: {}\r\n\r\n{body}", body.len())).await;
-    wait_for_usage(&api, "max_request_bytes", body.len()).await;
+    wait_for_usage(&api, "max_request_bytes", size_of::<PaymentId>()).await;
     node.finalize_empty_blocks(1).await;
     socket.read_u8().await.unwrap();
     wait_for_usage(&api, "max_request_bytes", 0).await;
@@ -162,6 +162,16 @@ async fn test_bug_984_results_wait_for_proofs_only_within_max_request_bytes() {
         drop(socket);
         wait_for_usage(&api, "max_request_bytes", 0).await;
     }
+}
+
+#[tokio::test]
+async fn test_bug_1006_waiting_lookup_holds_only_its_keys() {
+    let api = TestNode::new().serve_with_limits(Limits { min_height_timeout_ms: 50_000, ..Limits::default() }).await;
+    let key = format!(r#"{{"from":1,"reference":"{}"}}"#, "ab".repeat(16));
+    let body = format!("[{key},{key},{key}]{}", " ".repeat(500_000));
+    let head = "POST /v1/payments/lookup?min_height=1 HTTP/1.1\r\nhost: a";
+    let _socket = connect_socket(&api, &format!("{head}\r\ncontent-length: {}\r\n\r\n{body}", body.len())).await;
+    wait_for_usage(&api, "max_request_bytes", 3 * size_of::<PaymentId>()).await;
 }
 
 #[tokio::test]
