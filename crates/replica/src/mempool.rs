@@ -124,7 +124,8 @@ impl Mempool {
     }
 
     pub fn get_backlog_count(&self) -> u64 {
-        self.lanes.get_backlog_count().saturating_add(self.isolation.count_held())
+        let resubmitted_count = self.gap_timeout.count_resubmitted_transactions(&self.lanes);
+        self.lanes.get_backlog_count().saturating_sub(resubmitted_count).saturating_add(self.isolation.count_held())
     }
 
     /// Grows with every stored batch.
@@ -546,7 +547,7 @@ impl Mempool {
 
         let own_lane = self.lanes.get_lane(lane).expect("every validator has a lane");
         if is_caught_up {
-            self.gap_timeout.resubmit_detached_batches(outbox, own_lane);
+            self.gap_timeout.resubmit_detached_batches(outbox, lane, own_lane);
         }
         let has_backlog = own_lane.get_batch_count() > 0;
         // No later batch may follow to reveal that a relay dropped the last one.

@@ -1,8 +1,8 @@
 //! Delays sealing while the owner fetches batches that its own lane has lost, because a new batch would fork it (C30).
 //! If the gap remains, the owner resubmits the batches above it.
 
-use qledger_mempool::Lane;
-use qledger_types::LaneTip;
+use qledger_mempool::{Lane, Lanes};
+use qledger_types::{LaneTip, ValidatorId};
 
 use crate::outbox::Outbox;
 use crate::{Effect, Timer};
@@ -34,19 +34,25 @@ impl Repair {
 #[derive(Default)]
 pub(super) struct GapTimeout {
     deadline_ms: Option<u64>,
-    has_resubmitted: bool,
+    resubmitted_lane: Option<ValidatorId>,
 }
 
 impl GapTimeout {
+    /// The transactions in the batches that were resubmitted and are still above the gap.
+    pub fn count_resubmitted_transactions(&self, lanes: &Lanes) -> u64 {
+        let lane = self.resubmitted_lane.and_then(|id| lanes.get_lane(id));
+        lane.filter(|lane| lane.get_head() == lane.get_finalized()).map_or(0, Lane::get_transaction_count)
+    }
+
     /// Resubmits the batches of `own_lane` once per gap. They stay in the lane, because a peer may still fill the gap.
-    pub fn resubmit_detached_batches(&mut self, outbox: &mut Outbox, own_lane: &Lane) {
+    pub fn resubmit_detached_batches(&mut self, outbox: &mut Outbox, id: ValidatorId, own_lane: &Lane) {
         if own_lane.get_batch_count() == 0 || own_lane.get_head() != own_lane.get_finalized() {
             *self = Self::default();
             return;
         }
         let start_timer = || outbox.timers.start_timer(Timer::Seal, RESUBMISSION_TIMEOUT_MS);
         let deadline_ms = *self.deadline_ms.get_or_insert_with(start_timer);
-        if outbox.timers.poll_timer(Timer::Seal, deadline_ms) && !std::mem::replace(&mut self.has_resubmitted, true) {
+        if outbox.timers.poll_timer(Timer::Seal, deadline_ms) && self.resubmitted_lane.replace(id).is_none() {
             outbox.push_effect(Effect::ResubmitBatches(own_lane.list_batch_hashes()));
         }
     }
