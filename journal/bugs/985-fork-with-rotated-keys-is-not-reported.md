@@ -8,7 +8,7 @@ A model tester found it, after a fork whose branches had different memberships.
 
 **Fix** (F2). That receiver replies with its own certificate of the height. The reply is marked as the last message, so two nodes that both ignore it do not loop.
 
-**Limit.** The nodes with the new keys continue, and raise `QledgerConflictingHistory`, because former keys must not stop a network.
+**Limit.** The nodes with the new keys continue, because former keys must not stop a network. They do not always raise `QledgerConflictingHistory`: in the runs of bug 1004, only a node with an unchanged key counted a conflict.
 
 **Tests.** `test_bug_985_*` in `crates/replica/src/fork_detector/tests.rs`, which is deterministic, and in `testing/regressions`. Both failed without the fix.
 

@@ -7,7 +7,7 @@ import pytest
 from cluster import Cluster
 from cluster_operations import rejoin_until_progress, rotate_validator_key
 from polling import poll_until
-from regression import check_regression
+from regression import check_regression, mark_known_bug
 
 RESTORED_INDEXES = range(3)
 
@@ -15,6 +15,16 @@ RESTORED_INDEXES = range(3)
 @pytest.mark.extended("takes a minute")
 @pytest.mark.parametrize("has_rotation", [False, True])
 def test_bug_985_node_stays_up_and_reports_the_fork(has_rotation):
+    check_fork_report(rotation_count=int(has_rotation))
+
+
+@pytest.mark.extended("takes a minute")
+@mark_known_bug(1004)
+def test_bug_1004_node_reports_the_fork_if_all_peers_have_rotated():
+    check_fork_report(rotation_count=len(RESTORED_INDEXES))
+
+
+def check_fork_report(rotation_count: int) -> None:
     with Cluster(interval_ms=100) as cluster:
         stake = cluster.genesis["validators"][0]["stake"]
         cluster.start_network()
@@ -30,9 +40,9 @@ def test_bug_985_node_stays_up_and_reports_the_fork(has_rotation):
             shutil.copytree(cluster.directory / f"backup-{index}", cluster.get_data_directory(index))
         cluster.start_nodes(*RESTORED_INDEXES)
         rejoin_until_progress(cluster, RESTORED_INDEXES)
-        if has_rotation:
-            rotate_validator_key(cluster, 0)
-        else:
+        for index in range(rotation_count):
+            rotate_validator_key(cluster, index)
+        if rotation_count == 0:
             cluster.record_change(f"membership propose stake 0 {stake + 1}")
         cluster.wait_for_blocks(0, 30)
         cluster.stop_processes(*RESTORED_INDEXES)
