@@ -10,7 +10,6 @@ use qledger_types::{DisputedBlock, Hash, Operation, SigningRecord, StoredProposa
 use crate::block_log::BlockLog;
 use crate::error::{IoContext, Result, StorageError};
 use crate::files::{allow_missing, compute_checksum, list_paths, remove_file};
-use crate::membership_log::{self, remove_stored_evidence};
 use crate::monitor::{Counters, Monitor};
 use crate::record_file::RecordFile;
 
@@ -117,35 +116,8 @@ impl DataDirectory {
         path.join(FORMAT_FILE).exists() || path.join(BLOCK_DIRECTORY).exists()
     }
 
-    /// Hard-links the files that an audit reads into a subdirectory, and returns its path. No ledger may be open.
-    pub fn save_unconfirmed_history(&self, last_height: qledger_types::Height) -> Result<PathBuf> {
-        let saved_path = self.path.join(format!("unconfirmed-{last_height:012}"));
-        for name in [BATCH_DIRECTORY, BLOCK_DIRECTORY, CHECKPOINT_DIRECTORY] {
-            let directory = saved_path.join(name);
-            fs::create_dir_all(&directory).map_write_error(&directory)?;
-            for source in list_paths(&self.path.join(name))? {
-                let target = directory.join(source.file_name().unwrap_or_default());
-                // An interrupted call has linked some files.
-                if !target.exists() {
-                    fs::hard_link(&source, &target).map_write_error(&target)?;
-                }
-            }
-            sync_path(&directory).map_write_error(&directory)?;
-        }
-        for name in [FORMAT_FILE, membership_log::FILE_NAME] {
-            let (source, target) = (self.path.join(name), saved_path.join(name));
-            if let Some(bytes) = allow_missing(fs::read(&source)).map_read_error(&source)?.filter(|_| !target.exists())
-            {
-                write_atomically(&target, &bytes).map_write_error(&target)?;
-            }
-        }
-        sync_path(&self.path).map_write_error(&self.path)?;
-        Ok(saved_path)
-    }
-
-    /// Deletes the blocks, and the evidence, indexes and checkpoints that derive from them. No ledger may be open.
+    /// Deletes the blocks, and the indexes and checkpoints that derive from them. No ledger may be open.
     pub fn remove_history(&self) -> Result<()> {
-        remove_stored_evidence(&self.path)?;
         for name in [CHECKPOINT_DIRECTORY, INDEX_DIRECTORY, PRUNED_PAYMENT_DIRECTORY, BLOCK_DIRECTORY] {
             let directory = self.path.join(name);
             let is_genesis = |path: &PathBuf| {

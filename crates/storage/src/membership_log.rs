@@ -12,7 +12,7 @@ use crate::error::Result;
 use crate::log_file::{Extent, LogFile};
 use crate::monitor::Monitor;
 
-pub(crate) const FILE_NAME: &str = "membership.log";
+const FILE_NAME: &str = "membership.log";
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct RecordedEvidence {
@@ -61,17 +61,6 @@ pub fn read_stored_transitions(data_directory: &Path) -> Result<BTreeMap<u64, Me
         }
     }
     Ok(transitions)
-}
-
-/// No ledger may be open.
-pub(crate) fn remove_stored_evidence(data_directory: &Path) -> Result<()> {
-    let Some(file) = LogFile::open(&data_directory.join(FILE_NAME), true)? else { return Ok(()) };
-    for (key, extent) in file.scan_records(&Monitor::new(Arc::new(drop), Arc::default()))?.records {
-        if let Key::Evidence { .. } = key {
-            file.delete_record(extent)?;
-        }
-    }
-    file.sync_data()
 }
 
 impl MembershipLog {

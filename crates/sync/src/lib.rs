@@ -35,5 +35,5 @@ pub use transfer_budget::TransferBudget;
 pub use transport::{Transport, fetch_block};
 pub use trusted_peers::{
     TrustedPeers, confirm_header, contains_header, has_conflicting_header, has_former_keys, is_ancestor,
-    is_pruned_by_supermajority, is_signed_by_current_keys,
+    is_signed_by_current_keys,
 };

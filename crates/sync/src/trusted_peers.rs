@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
-use qledger_quorum::{is_supermajority, verify_finality};
+use qledger_quorum::verify_finality;
 use qledger_storage::{Ledger, StorageError};
 use qledger_types::{
     CertifiedHeader, ChainTip, ChainVerifier, FinalizedBlock, Header, Height, Membership, PublicKey, TrustedHeader,
@@ -61,24 +61,6 @@ pub async fn confirm_header(transport: &impl Transport, header: &Header, current
         holders.extend(answers.collect::<Vec<_>>().await.into_iter().flatten());
         tokio::time::sleep(QUERY_INTERVAL).await;
     }
-}
-
-/// Whether `own_key` is a validator's, and forms a supermajority with peers that report no header of `height`.
-pub async fn is_pruned_by_supermajority(
-    transport: &impl Transport,
-    height: Height,
-    current: &Membership,
-    own_key: PublicKey,
-) -> bool {
-    let Some(own_id) = current.find_by_key(&own_key) else { return false };
-    let query_peer = |peer| async move {
-        let result = request_payload(transport, peer, Request::Header { height }, QUERY_TIMEOUT_MS).await;
-        current.find_by_key(&peer).filter(|_| matches!(result, Err(Failure::Absent)))
-    };
-    let answers = stream::iter(transport.list_peers()).map(query_peer).buffer_unordered(MAX_QUERIES).boxed();
-    let pruned_ids: Vec<_> = answers.collect::<Vec<_>>().await.into_iter().flatten().collect();
-    !pruned_ids.is_empty()
-        && is_supermajority(current.sum_validator_stakes(pruned_ids.into_iter().chain([own_id])), current.sum_stake())
 }
 
 /// Whether a peer supplies another header of the height of `trusted` that the ledger's membership of its epoch certified.

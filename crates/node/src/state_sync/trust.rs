@@ -333,7 +333,12 @@ pub async fn confirm_stored_history(
         |header: &Header| starting_point.is_some_and(|start| start.is_empty && header.time_ms < start.time_ms);
     if let Some(header) = local.as_ref().filter(|header| is_ambiguous(header) && is_prefetched(header)) {
         tracing::info!(header.height, "deleting the unconfirmed blocks that peers supplied during the state sync");
-        return remove_history(node).await;
+        let node = Arc::clone(node);
+        return tokio::task::spawn_blocking(move || {
+            node.archive.iter().try_for_each(|archive| archive.history.clear_catalog())?;
+            Ok(node.directory.remove_history()?)
+        })
+        .await?;
     }
     if let Some(header) = local.as_ref().filter(|header| !is_ambiguous(header) && !is_prefetched(header)) {
         // Block times increase along a chain.
@@ -366,18 +371,6 @@ pub async fn confirm_stored_history(
             () = qledger_sync::confirm_header(&**node, &header, membership) => true,
             is_linked = find_link => is_linked,
         };
-        // The chain may need a validator before its operator acts. A fork's procedure covers more than the history.
-        if !is_confirmed
-            && header.height > node.config.replica.resolved_fork_height
-            && header.height < snapshot.tip.height
-            && qledger_sync::is_pruned_by_supermajority(&**node, header.height, membership, node.key.get_public_key())
-                .await
-        {
-            let directory = Arc::clone(&node.directory);
-            let path = tokio::task::spawn_blocking(move || directory.save_unconfirmed_history(header.height)).await??;
-            tracing::error!(header.height, path = %path.display(), "moving the stored history, which no peer can confirm");
-            return remove_history(node).await;
-        }
         ensure!(
             is_confirmed,
             "stored block {} is of former validator keys or at most resolved_fork_height, and no third of the current \
@@ -388,15 +381,6 @@ pub async fn confirm_stored_history(
         );
     }
     Ok(())
-}
-
-async fn remove_history(node: &Arc<Node>) -> Result<()> {
-    let node = Arc::clone(node);
-    tokio::task::spawn_blocking(move || {
-        node.archive.iter().try_for_each(|archive| archive.history.clear_catalog())?;
-        Ok(node.directory.remove_history()?)
-    })
-    .await?
 }
 
 /// Always fails, and keeps the node from starting until an operator resolves the fork.

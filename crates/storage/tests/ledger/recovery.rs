@@ -9,25 +9,6 @@ use qledger_types::{Operation, encode};
 use crate::support::*;
 
 #[test]
-fn test_bug_961_removed_history_leaves_no_evidence_and_stays_readable_where_it_was_saved() {
-    let (mut chain, node) = (Chain::new(3), Node::new());
-    chain.append_block(7, 10, vec![Operation::Evidence(chain.build_evidence(1))]);
-    node.commit_blocks(&node.open_ledger(&chain), &chain, 1..=4);
-    let options = node.build_options(&chain);
-    // The second call stands for the retry after a crash.
-    let [_, saved_path] = [(); 2].map(|()| options.directory.save_unconfirmed_history(4).unwrap());
-    options.directory.remove_history().unwrap();
-    let ledger = Ledger::open(options).unwrap().unwrap();
-    assert_eq!((ledger.get_height(), ledger.has_evidence(4)), (0, false));
-    assert_eq!(qledger_storage::read_stored_transitions(&node.build_path("")).unwrap().len(), 1);
-    let saved = qledger_storage::Archive::open(&saved_path, ledger.get_chain_id()).unwrap();
-    for height in 1..=4 {
-        assert_eq!(saved.read_block(height).unwrap().as_ref(), Some(&*chain.get_block(height).finalized));
-        assert_eq!(saved.read_block_batches(height).unwrap().as_ref(), Some(&chain.get_block(height).batches));
-    }
-}
-
-#[test]
 fn a_restart_restores_the_head_blocks_transitions_and_evidence() {
     let (mut chain, node) = (Chain::new(70), Node::new());
     let evidence = chain.build_evidence(1);
