@@ -20,5 +20,6 @@ Once the kept branch has one new block, it is newer than the whole abandoned one
 
 **Open.** A node that has no block newer than the abandoned branch, such as an emptied one, can still take that branch from a *validator* that runs on it, against steps 4 and 5 of the runbook.
 F5 keeps it from answering, unless a supermajority is on that branch. That case is an expected failure. A fix needs a setting that names a block of the kept branch.
+[Bug 1009](1009-abandoned-joiner-supplies-blocks.md) extends the case to a node that joined only on the abandoned branch.
 
 **Tests.** `test_bug_963_*` in `testing/regressions` and `crates/replica/src/block_sync/tests.rs`.
