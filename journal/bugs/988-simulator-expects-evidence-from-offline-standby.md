@@ -12,4 +12,4 @@ honest node has stored the evidence. That happens only after every other progres
 
 **Test.** `test_bug_988_evidence_of_a_standby_is_recorded_after_the_next_failover` in `testing/simulator/tests/extended_faults.rs`. It fails with that message without the failover.
 
-**Cost.** None in the product.
+**Cost.** None in the product. P5 without that failover stays open as [bug 1014](1014-evidence-of-a-standby-waits-for-a-failover.md).

@@ -231,3 +231,31 @@ It covers b638f47a, 3b9384e0 and b141c0ab..0cb4b43a. Verdicts are from reading, 
 - `joiner-recovery-not-relayed.patch`, `sync-ignores-own-transitions.patch` | follow the patched lines | the same defects and expected messages
 - `test_bug_107_*`, `test_bug_937_*`, `test_bug_949_*` | helpers were extracted, and the test of 921 was renamed | as strict, with more cases
 - `test_bug_945_*`, `test_bug_952_*`, and the fixtures of the API, replica, sync, fuzzer and simulator | types, and new fields whose defaults keep the earlier behavior | as strict
+
+## By the seventh tester
+
+It covers the commits after 0cb4b43a, up to 6b4f539a. Verdicts are from reading, unless a run is named.
+
+### Weaker or unreliable, now restored
+- simulator, P5 (bug 988) | the operator fails over if only the standby holds evidence | WEAKER. It exempts no evidence, keeps the 90 s, and conceals no stalled primary.
+  But it assumes a failover that no guide requires, and without it the proof is not recorded (measured). The earlier check is back as the expected failure `test_bug_1014_*`, with a known issue. Random seeds keep the failover
+- `test_bug_953_*stalls_the_search` | a new `should_panic` test | it could fail CI, because a probe that exceeds 750 ms lets the call succeed. It now requires ten successful calls.
+  With pauses of 0.9 s during 4 s, 24 of 24 runs failed before, and 0 of 24 afterwards
+
+### As strict or stricter
+- storage `delete_runs` | `min_payment_age_ms = 0` | as strict: a gap no longer ages a block by itself (bug 912), so the setting keeps the precondition. Its three tests have the same assertions
+- `test_bug_912_jump_of_block_times_*` | a jump never covers the horizon | stricter. `test_bug_912_last_day_*` has the positive case with default settings, at the exact height
+- `samples_return_the_height_of_a_day_ago_and_stay_bounded` | deleted with `HeadSamples` | justified, but no test bounds its successor `block_times`
+- `test_bug_931_nodes_with_trusted_headers_*` | the fixed case lost its mark, with the same heights and timeout. A third case is an expected failure | stricter
+- `test_bug_984_waiting_lookup_*` | expects the size of the keys instead of the body | as strict: still exact, and bug 1006's fix frees the body
+- `test_bug_998_full_backlog_*` | lost its mark, keeps its 60 blocks, and also requires an empty backlog | stricter
+- `test_bug_912_node_that_syncs_during_*`, `test_bug_977_*`, `test_bug_983_*`, `test_bug_1000_*`, `test_bug_1001_*` | lost their marks, with the same assertions and timeouts | stricter
+- `test_bug_107_edit_of_the_sender_*` | one more recipient | stricter
+- `test_bug_961_*` | the revert of the fix deleted its two new tests | identical to 0cb4b43a
+- `test_bug_953_*is_down`, `test_bug_974_*`, `test_bug_985_node_stays_up_*`, `pending_changes.rs`, the API's fixture | helpers were extracted or exported | as strict
+- `repeated_query_of_an_observer_*`, `test_dispute_names_only_*` | follow a split function and a field of the API, with the same assertions | as strict
+- simulator `effects.rs`, `executor.rs`, `faults.rs` | two new scripted faults, and `ResubmitUnexecuted` as `ResubmitBatches` | as strict
+- `joiner-recovery-not-relayed.patch` | follows the patched lines | the same defect and expected message
+
+Each known issue has an expected failure, and the reverse. Python's are not strict. Those of bugs 955, 978, 979 and 1014 use simulated time.
+Bugs 978 and 979 showed in 26 and 9 of 32 schedules, on 2 cores and on 20.

@@ -48,7 +48,7 @@ impl World {
     /// A standby without the signer has no peers, so its operator fails over if only it holds an offender's evidence.
     /// Call this only once all other conditions hold, so that the failover cannot conceal a stalled primary.
     fn poll_unrecorded_offense(&mut self) -> Option<String> {
-        self.is_failover_requested |= self.has_standby_only_evidence();
+        self.is_failover_requested |= self.scenario.has_evidence_failover && self.has_standby_only_evidence();
         let (_, proposal) = self.vote_checker.list_unrecorded_offenses(self.checker.get_membership()).next()?;
         Some(format!("P5: the evidence against {proposal:?} is not recorded"))
     }

@@ -268,6 +268,8 @@ pub struct Scenario {
     /// The bug and the Byzantine behavior outlast `heal_ms` if the other validators can form a quorum. Slow executors
     /// and limited links always do.
     pub has_permanent_faults: bool,
+    /// After `heal_ms`, the operator fails over if only the standby holds unrecorded evidence (known issue 1014).
+    pub has_evidence_failover: bool,
     pub small_batch_count: u64,
     /// It has a remote signer and a second node, which is the last one.
     pub standby_validator: Option<ValidatorId>,
@@ -313,6 +315,7 @@ impl Scenario {
             has_unequal_settings: false,
             standing_swap_after_ms: None,
             has_permanent_faults: false,
+            has_evidence_failover: true,
             small_batch_count: 0,
             standby_validator: None,
         }

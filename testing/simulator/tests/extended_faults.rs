@@ -118,16 +118,32 @@ fn test_bug_893_round_waits_for_a_slow_validator_that_has_swapped() {
 }
 
 /// The standby, node 4, is the only witness, and its messages are lost until after the failback at the heal time.
+fn configure_standby_witness(scenario: &mut Scenario) {
+    (scenario.standby_validator, scenario.byzantine, scenario.heal_ms) = (Some(3), [2].into(), 12_000);
+    scenario.script = vec![
+        (2000, ScriptedFault::MoveSigner { to_standby: true, detection_ms: 1 }),
+        (9000, ScriptedFault::DropMessages { senders: vec![4], receivers: vec![0, 1, 2], duration_ms: 7500 }),
+        (10_000, ScriptedFault::SubmitDoubleProposal { node: 4, proposer: 2 }),
+    ];
+}
+
 #[test]
 fn test_bug_988_evidence_of_a_standby_is_recorded_after_the_next_failover() {
-    let coverage = run_schedules(8, |scenario| {
-        (scenario.standby_validator, scenario.byzantine, scenario.heal_ms) = (Some(3), [2].into(), 12_000);
-        scenario.script = vec![
-            (2000, ScriptedFault::MoveSigner { to_standby: true, detection_ms: 1 }),
-            (9000, ScriptedFault::DropMessages { senders: vec![4], receivers: vec![0, 1, 2], duration_ms: 7500 }),
-            (10_000, ScriptedFault::SubmitDoubleProposal { node: 4, proposer: 2 }),
-        ];
-    });
+    let coverage = run_schedules(8, configure_standby_witness);
     assert_eq!(coverage.get_count(Counter::DoubleProposalRecorded), 8);
     assert_eq!(coverage.get_count(Counter::SignerMoved), 4 * 8);
+}
+
+#[test]
+#[should_panic(expected = "known issue 1014")]
+fn test_bug_1014_evidence_of_a_standby_is_recorded_without_a_failover() {
+    let summary = run_seeds(0..2, |seed| {
+        let mut scenario = Scenario::build_fault_free(seed, DEFAULT_STAKES.into());
+        configure_standby_witness(&mut scenario);
+        scenario.has_evidence_failover = false;
+        run_scenario(&scenario, false)
+    });
+    let violations = summary.violations;
+    assert!(violations.iter().all(|(_, violation)| violation.contains("P5: the evidence against")), "{violations:?}");
+    assert!(violations.is_empty(), "known issue 1014: {violations:?}");
 }

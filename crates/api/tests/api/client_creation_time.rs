@@ -88,7 +88,10 @@ async fn test_bug_953_pruned_creation_time_fails_no_other_payment_while_a_node_i
 #[tokio::test]
 #[should_panic(expected = "known issue 953")]
 async fn test_bug_953_pruned_creation_time_fails_no_other_payment_while_a_node_stalls_the_search() {
-    check_pruned_creation_time(true).await.expect("known issue 953");
+    // One call can succeed by chance, if a pause of this process makes a probe exceed `stall_timeout`.
+    for _ in 0..10 {
+        check_pruned_creation_time(true).await.expect("known issue 953");
+    }
 }
 
 /// One node has pruned the first payment's creation time. The other is down, unless it only `stalls_search`.

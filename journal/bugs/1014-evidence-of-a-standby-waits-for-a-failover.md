@@ -1,0 +1,12 @@
+# Bug 1014: the evidence of a standby waits for a failover
+
+A model tester found it in the review of [bug 988](988-simulator-expects-evidence-from-offline-standby.md). It was shown only in the simulator.
+
+**How it shows.** The only honest witness of a double proposal loses the signer before its evidence reaches a peer. All honest nodes then run on a working network,
+but no block records the proof (P5) until the next failover, which may never occur.
+
+**Cause.** A node without its signer leaves the mesh, and has no other channel for evidence. The fix of bug 988 added a failover by the simulated operator, which no guide requires of a real one.
+
+**Open.** No fix was attempted. The standby could pass its evidence through the signer, or connect as an observer. Both change a protocol.
+
+**Test.** `test_bug_1014_*` in `testing/simulator/tests/extended_faults.rs`, an expected failure.
