@@ -1,4 +1,4 @@
-# Bug 998: after a key rotation, a full backlog settles slowly and can expire
+# Bug 998: after a key rotation, a full backlog settles slowly and can expire (open)
 
 A model tester found it in the fix of [bug 420](420-rotation-drops-halt-backlog.md).
 
@@ -12,17 +12,16 @@ A model tester found it in the fix of [bug 420](420-rotation-drops-halt-backlog.
 **Cause.** Two successors and the restarted owner resubmit the lane (C26). A duplicate is skipped at execution, but uses the burst pool.
 Once that is empty, each block holds only the refill, here 2,048 transactions, duplicates included.
 
-**Fix** (C26). Only the first successor takes a large lane at once. The second and the owner keep their copies until blocks have spare capacity,
-and then resubmit only what has not executed.
+**Failed attempts.**
+1. Copies were deferred only if the pool's credit did not cover three of them. 1,740,800 of 2,097,152 settled in 60 blocks, against 1,318,912 without a fix
+   (measured, one run each). A holder of a prefix cannot know the lane's size.
+2. In 08da145e, only the first successor took a large lane at once. The second and the owner deferred their copies for 5 or 10 s, or under load for up to a quarter of the replay window,
+   and then resubmitted only what had not executed. The test passed, and a model tester's 1,572,864 transfers settled within 13 blocks.
+   But the deferred copies were lost to the batch log's retention ([bug 1012](1012-batch-log-forgets-deferred-copies.md)) and to a restart ([bug 1013](1013-owner-restart-loses-deferred-copies.md)):
+   all 8,192 transfers of a lane, and 32,768 to 126,976 of 278,528 (measured). These losses need only two bulks instead of a nearly full pool, so the commit was reverted.
 
-**Options.** The first attempt deferred copies only if the pool's credit did not cover three of them. It failed: 1,740,800 of 2,097,152 settled in 60 blocks, against 1,318,912 without a fix
-(measured, one run each). A holder of a prefix cannot know the lane's size. The others were not built: one successor loses the lane if it is faulty,
-charging no duplicates changes a consensus rule, and dividing the lane needs another takeover protocol.
+**Options** (by reasoning, not built). A deferral must pin its batches in the batch log, and recover them after a restart.
+One successor loses the lane if it is faulty. Charging no duplicates changes the block limit, which is a consensus rule.
+Dividing the lane among its holders needs another takeover protocol.
 
-**Tests.** `test_bug_998_*` in `testing/regressions` and `protocol/lost_backlogs.rs`. They check the delay, because an expiry takes 17 minutes.
-
-**Cost** (counted, not measured), for a lane above one height's share of `window_limit`. If the first successor is faulty, or only the owner holds the lane, it settles 5 or 10 s later,
-and under a permanent overload a quarter of the replay window later. A transfer with a shorter lifetime then expires. The second successor forgets its copies if it restarts meanwhile.
-Each copy costs one id hash and one lookup.
-
-**Limit** (by reasoning). Two validators still both take the lane if each reaches its turn before it receives the other's claim.
+**Test.** `testing/regressions/test_bug_998_*` is an expected failure. It checks the delay, because an expiry takes 17 minutes.

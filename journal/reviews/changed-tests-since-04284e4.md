@@ -248,7 +248,7 @@ It covers the commits after 0cb4b43a, up to 6b4f539a. Verdicts are from reading,
 - `samples_return_the_height_of_a_day_ago_and_stay_bounded` | deleted with `HeadSamples` | justified, but no test bounds its successor `block_times`
 - `test_bug_931_nodes_with_trusted_headers_*` | the fixed case lost its mark, with the same heights and timeout. A third case is an expected failure | stricter
 - `test_bug_984_waiting_lookup_*` | expects the size of the keys instead of the body | as strict: still exact, and bug 1006's fix frees the body
-- `test_bug_998_full_backlog_*` | lost its mark, keeps its 60 blocks, and also requires an empty backlog | stricter
+- `test_bug_998_full_backlog_*` | lost its mark, keeps its 60 blocks, and also requires an empty backlog | stricter. After this review, the revert of the fix restored the expected failure (bugs 1012, 1013)
 - `test_bug_912_node_that_syncs_during_*`, `test_bug_977_*`, `test_bug_983_*`, `test_bug_1000_*`, `test_bug_1001_*` | lost their marks, with the same assertions and timeouts | stricter
 - `test_bug_107_edit_of_the_sender_*` | one more recipient | stricter
 - `test_bug_961_*` | the revert of the fix deleted its two new tests | identical to 0cb4b43a

@@ -362,8 +362,8 @@ pub struct Orphans {
     pub certain: Vec<Hash>,
     /// A finalized block may already include these, below a gap.
     pub possible: Vec<Hash>,
-    /// The preferred branch with its transaction counts, oldest first, if the lane was emptied. `certain` includes it.
-    pub cleared_branch: Vec<(LaneTip, u32)>,
+    /// The preferred branch, oldest first, if the lane was emptied. `certain` includes it.
+    pub cleared_branch: Vec<LaneTip>,
 }
 
 fn get_parent(batch: &LaneTip, entry: &BatchEntry) -> LaneTip {

@@ -465,8 +465,7 @@ impl Lanes {
             let get_key = |membership: &Membership| membership.get_active(id).map(|validator| validator.key);
             let is_stale = stale_ordinal.is_some_and(|ordinal| lane.has_batch_through(ordinal));
             if is_stale || get_key(&self.membership) != get_key(&registry.membership) {
-                let add_count = |tip| (tip, lane.get_entry(&tip).map_or(0, |entry| entry.transaction_count));
-                orphans.cleared_branch = lane.list_preferred().into_iter().map(add_count).collect();
+                orphans.cleared_branch = lane.list_preferred();
                 orphans.certain.extend(lane.clear_batches());
             }
             if orphans != Orphans::default() {

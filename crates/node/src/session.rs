@@ -15,10 +15,10 @@ use qledger_network::Channel;
 use qledger_replica::{
     Boot, Effect, Event, ExecutorId, NodeState, Now, ReadRefusal, Replica, Report, StoredCertificate,
 };
-use qledger_storage::{Ledger, Outcome, RecordFile};
+use qledger_storage::{Ledger, RecordFile};
 use qledger_types::{
     ChainTip, DisputedBlock, FinalizedBlock, Hash, Height, Message, Operation, Proposal, PublicKey, ReadMessage,
-    Records, Signed, Transaction, encode, split_units,
+    Signed, encode,
 };
 
 use self::latency_trace::LatencyTrace;
@@ -273,10 +273,7 @@ impl ReplicaSession {
                     None => tracing::warn!(%batch, "cannot resubmit from a missing batch; its senders must retry"),
                 }
             }
-            Effect::ResubmitBatches(batches) => self.resubmit_batches(&batches, |all| all.into())?,
-            Effect::ResubmitUnexecuted(batches) => {
-                self.resubmit_batches(&batches, |all| self.select_unexecuted(all))?
-            }
+            Effect::ResubmitBatches(batches) => self.resubmit_batches(&batches)?,
             Effect::DropBatches { batches, resubmit } => self.drop_batches(&batches, resubmit)?,
             Effect::StartExecutor { executor, name } => self.start_executor(executor, name),
             Effect::StopExecutor(executor) => drop(self.workers.remove(&executor)),
@@ -328,38 +325,20 @@ impl ReplicaSession {
     }
 
     /// Reads the disk on the replica thread, which keeps the order of effects. Only the own lane resubmits (C26, C31).
-    fn resubmit_batches(
-        &self,
-        hashes: &[Hash],
-        select_transactions: impl Fn(&[Transaction]) -> Records<Transaction>,
-    ) -> Result<()> {
+    fn resubmit_batches(&self, hashes: &[Hash]) -> Result<()> {
         let send_event = self.build_event_sender();
         for hash in hashes {
             match self.ledger.load_batch(hash)? {
-                Some(batch) => send_event(Event::Intake(select_transactions(batch.get_transactions()))),
+                Some(batch) => send_event(Event::Intake(batch.get_transactions().into())),
                 None => tracing::warn!(%hash, "cannot resubmit a missing batch; its senders must retry"),
             }
         }
         Ok(())
     }
 
-    /// Keeps units whole, and keeps every transaction whose outcome is in doubt.
-    fn select_unexecuted(&self, transactions: &[Transaction]) -> Records<Transaction> {
-        let ids = Vec::from_iter(transactions.iter().map(|row| row.body.compute_id(&self.node.chain_id)));
-        let Ok((_, outcomes)) = self.ledger.find_outcomes(&ids) else { return transactions.into() };
-        let (mut selected, mut remaining) = (Vec::new(), &outcomes[..]);
-        for unit in split_units(transactions) {
-            let unit_outcomes = remaining.split_off(..unit.len()).expect("each transaction has an outcome");
-            if unit_outcomes.iter().any(|outcome| matches!(outcome, Outcome::Unexpired | Outcome::Unknown)) {
-                selected.extend_from_slice(unit);
-            }
-        }
-        selected[..].into()
-    }
-
     fn drop_batches(&mut self, hashes: &[Hash], resubmit: bool) -> Result<()> {
         if resubmit {
-            self.resubmit_batches(hashes, |all| all.into())?;
+            self.resubmit_batches(hashes)?;
         }
         self.ledger.drop_batches(hashes);
         Ok(())

@@ -304,8 +304,6 @@ pub enum Effect {
     },
     /// Feed these batches' transactions back as `Intake`, and keep the batches: a finalized block may include them.
     ResubmitBatches(Vec<Hash>),
-    /// Like [`Self::ResubmitBatches`], without the units that are known to have executed or expired.
-    ResubmitUnexecuted(Vec<Hash>),
     /// Deletes these batches, which may be stored again later (C31). If `resubmit`, first feed their transactions
     /// back as `Intake`, which blocks to read them.
     DropBatches {

@@ -1,7 +1,6 @@
 //! The lanes: routes intake into batches, stores and fetches batches, and builds and resolves cuts (C26 to C32).
 
 mod bodies;
-mod copies;
 mod cuts;
 mod fetching;
 mod forwarding;
@@ -460,11 +459,9 @@ impl Mempool {
     ) {
         let hashes = BTreeSet::from_iter(orphans.certain.iter().chain(&orphans.possible).copied());
         self.forwarder.resubmit_orphaned(outbox, lane, &hashes);
-        let resubmit = if has_key_changed {
-            self.takeovers.clear_lane(context, lane, orphans.cleared_branch, &mut orphans.certain)
-        } else {
-            context.get_key(lane) == context.public_key
-        };
+        let resubmit = context.get_key(lane) == context.public_key
+            || (has_key_changed
+                && self.takeovers.clear_lane(context, lane, orphans.cleared_branch, &mut orphans.certain));
         if resubmit && !orphans.possible.is_empty() {
             outbox.push_effect(Effect::ResubmitBatches(orphans.possible));
         }
@@ -525,7 +522,7 @@ impl Mempool {
     ) -> bool {
         self.set_clock(context);
         self.sealer.is_caught_up = is_caught_up && !self.poll_repair(context, outbox);
-        self.takeovers.take_due_batches(context, outbox, &self.lanes, is_caught_up || context.validator.is_none());
+        self.takeovers.take_due_batches(outbox);
         let view = View::new(context, &self.lanes, &self.load);
         self.isolation.release_intake(context, outbox, &mut self.sealer);
         if is_caught_up || context.validator.is_none() {

@@ -105,9 +105,7 @@ impl World {
                 let transactions = self.load_batches(node, &[batch])?[0].get_transactions()[range].into();
                 self.schedule_event(node, 1, Event::Resubmitted(transactions));
             }
-            Effect::ResubmitBatches(batches) | Effect::ResubmitUnexecuted(batches) => {
-                self.resubmit_batches(node, &batches)?
-            }
+            Effect::ResubmitBatches(batches) => self.resubmit_batches(node, &batches)?,
             Effect::DropBatches { batches, resubmit } => self.drop_batches(node, &batches, resubmit)?,
             Effect::StartExecutor { executor, .. } => self.start_executor(node, executor),
             Effect::StopExecutor(executor) => _ = self.nodes[node].get_process().executors.remove(&executor),

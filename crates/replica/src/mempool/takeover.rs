@@ -4,10 +4,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use qledger_mempool::Lanes;
 use qledger_types::{BatchHeader, Hash, LaneMessage, LaneTip, Message, ValidatorId};
 
-use super::copies::{Copies, fits_one_height};
 use crate::context::Context;
 use crate::outbox::Outbox;
 use crate::{Effect, Timer};
@@ -19,13 +17,10 @@ const FALLBACK_DELAY_MS: u64 = 1000;
 const TURN_INTERVAL_MS: u64 = 250;
 /// How long the former owner keeps its batches for a restart with the new key. They prevent pruning of the batch log.
 const OWNER_RETENTION_MS: u64 = 3_600_000;
-/// The idle timeouts of [`Copies`]. They differ, so that only one holder replaces a faulty first successor.
-const SUCCESSOR_IDLE_TIMEOUT_MS: u64 = 5000;
-const OWNER_IDLE_TIMEOUT_MS: u64 = 10_000;
 
 struct ClearedLane {
-    /// The preferred branch, oldest first, with each batch's transaction count.
-    branch: Vec<(LaneTip, u32)>,
+    /// The preferred branch, oldest first.
+    branch: Vec<LaneTip>,
     turn_ms: u64,
 }
 
@@ -35,8 +30,8 @@ pub(super) struct Takeovers {
     cleared: BTreeMap<(ValidatorId, u64), ClearedLane>,
     /// By lane and sender, its latest claim's epoch and sequence number. A claim may arrive before its block.
     claims: BTreeMap<(ValidatorId, ValidatorId), (u64, u64)>,
-    /// The own lane's batches of a former key, and the batches that one other validator has claimed.
-    copies: Vec<Copies>,
+    /// The own lane's batches of a former key, which this process takes as intake.
+    inherited: Vec<Hash>,
     /// The own lane's cleared batches, with the end of their retention.
     retained: Option<(u64, Vec<Hash>)>,
 }
@@ -50,17 +45,6 @@ fn find_rank(context: &Context, lane: ValidatorId) -> Option<usize> {
         .position(|key| key == context.public_key)
 }
 
-/// Leaves in `branch` only batches of `orphans`, and removes those from `orphans`.
-fn separate_branch(branch: &mut Vec<(LaneTip, u32)>, orphans: &mut Vec<Hash>) {
-    let mut remaining = BTreeSet::from_iter(orphans.iter().copied());
-    branch.retain(|(batch, _)| remaining.remove(&batch.hash));
-    orphans.retain(|hash| remaining.contains(hash));
-}
-
-fn build_copies(branch: &[(LaneTip, u32)], idle_timeout_ms: u64) -> Copies {
-    Copies::new(branch.iter().map(|(batch, count)| (batch.hash, *count)), idle_timeout_ms)
-}
-
 impl Takeovers {
     /// `stored` are the batches from before a restart.
     pub fn new(context: &Context, stored: &[BatchHeader]) -> Self {
@@ -68,8 +52,10 @@ impl Takeovers {
             let owner = context.get_membership().get_active(batch.lane);
             owner.is_some_and(|owner| owner.key == context.public_key && owner.former_keys.contains(&batch.signer))
         };
-        let inherited = stored.iter().filter(is_inherited).map(|batch| (batch.compute_hash(), batch.transaction_count));
-        Self { copies: vec![Copies::new(inherited, OWNER_IDLE_TIMEOUT_MS)], ..Self::default() }
+        Self {
+            inherited: stored.iter().filter(is_inherited).map(BatchHeader::compute_hash).collect(),
+            ..Self::default()
+        }
     }
 
     /// Keeps those of `orphans` that are in `branch` until this node's turn, and returns whether it takes the others.
@@ -77,24 +63,19 @@ impl Takeovers {
         &mut self,
         context: &Context,
         lane: ValidatorId,
-        mut branch: Vec<(LaneTip, u32)>,
+        mut branch: Vec<LaneTip>,
         orphans: &mut Vec<Hash>,
     ) -> bool {
-        if context.get_key(lane) == context.public_key {
-            separate_branch(&mut branch, orphans);
-            self.copies.push(build_copies(&branch, OWNER_IDLE_TIMEOUT_MS));
-            return true;
-        }
         // Peers no longer serve the former key, and the owner may be the only holder.
         if context.validator == Some(lane) {
             let end_ms = context.now.monotonic_ms.saturating_add(OWNER_RETENTION_MS);
             self.retained.get_or_insert((end_ms, Vec::new())).1.append(orphans);
         }
         let Some(rank) = find_rank(context, lane) else { return false };
-        separate_branch(&mut branch, orphans);
-        // For a large lane, the second successor must know the claim of the first.
-        let is_small = fits_one_height(context, branch.iter().map(|(_, count)| *count));
-        let delay_ms = (rank.checked_sub(if is_small { SUCCESSOR_COUNT } else { 1 }))
+        let mut remaining = BTreeSet::from_iter(orphans.iter().copied());
+        branch.retain(|batch| remaining.remove(&batch.hash));
+        orphans.retain(|hash| remaining.contains(hash));
+        let delay_ms = (rank.checked_sub(SUCCESSOR_COUNT))
             .map_or(0, |turn| TURN_INTERVAL_MS.saturating_mul(turn as u64).saturating_add(FALLBACK_DELAY_MS));
         let turn_ms = context.now.monotonic_ms.saturating_add(delay_ms);
         self.cleared.insert((lane, context.get_membership().epoch), ClearedLane { branch, turn_ms });
@@ -108,8 +89,10 @@ impl Takeovers {
     }
 
     /// Takes the batches that fewer than [`SUCCESSOR_COUNT`] validators have claimed, of each lane whose turn has come.
-    pub fn take_due_batches(&mut self, context: &Context, outbox: &mut Outbox, lanes: &Lanes, is_caught_up: bool) {
-        self.copies.retain_mut(|copies| copies.release_batches(context, outbox, lanes, is_caught_up));
+    pub fn take_due_batches(&mut self, outbox: &mut Outbox) {
+        if !self.inherited.is_empty() {
+            outbox.push_effect(Effect::DropBatches { batches: std::mem::take(&mut self.inherited), resubmit: true });
+        }
         if let Some((_, batches)) =
             self.retained.take_if(|(end_ms, _)| outbox.timers.poll_timer(Timer::Forward, *end_ms))
         {
@@ -120,25 +103,16 @@ impl Takeovers {
             let claims = self.claims.range((lane, 0)..=(lane, ValidatorId::MAX)).map(|(_, claim)| claim);
             let mut sequences = Vec::from_iter(claims.filter(|claim| claim.0 == epoch).map(|claim| claim.1));
             sequences.sort_unstable();
-            let count_claimed = |batches: &[(LaneTip, u32)], claim_index| {
-                let sequence = sequences.iter().nth_back(claim_index).copied().unwrap_or(0);
-                batches.partition_point(|(tip, _)| tip.sequence <= sequence)
-            };
-            let (claimed, taken) = branch.split_at(count_claimed(&branch, SUCCESSOR_COUNT - 1));
-            let (copied, unclaimed) = taken.split_at(count_claimed(taken, 0));
-            // The claim leaves first, because reading the batches can outlast the next holder's turn.
-            if let Some(&(LaneTip { sequence, .. }, _)) = taken.last() {
-                outbox.broadcast_message(Message::Lane(LaneMessage::Takeover { lane, epoch, sequence }));
-            }
-            let mut copies = build_copies(copied, SUCCESSOR_IDLE_TIMEOUT_MS);
-            if copies.release_batches(context, outbox, lanes, is_caught_up) {
-                self.copies.push(copies);
-            }
+            let claimed_sequence = sequences.into_iter().nth_back(SUCCESSOR_COUNT - 1).unwrap_or(0);
+            let (claimed, unclaimed) = branch.split_at(branch.partition_point(|tip| tip.sequence <= claimed_sequence));
             for (batches, resubmit) in [(claimed, false), (unclaimed, true)] {
                 if !batches.is_empty() {
-                    let batches = batches.iter().map(|(batch, _)| batch.hash).collect();
+                    let batches = batches.iter().map(|batch| batch.hash).collect();
                     outbox.push_effect(Effect::DropBatches { batches, resubmit });
                 }
+            }
+            if let Some(&LaneTip { sequence, .. }) = unclaimed.last() {
+                outbox.broadcast_message(Message::Lane(LaneMessage::Takeover { lane, epoch, sequence }));
             }
         }
     }

@@ -4,10 +4,7 @@ use std::sync::Arc;
 
 use qledger_replica::{Effect, Event};
 use qledger_types::testing::derive_validator_key;
-use qledger_types::{
-    Batch, Hash, LaneMessage, LaneTip, MAX_BATCH_TRANSACTIONS, MAX_BLOCK_TRANSACTIONS, Message, Records, Transaction,
-    ValidatorId,
-};
+use qledger_types::{Batch, Hash, LaneMessage, LaneTip, Message, Records, Transaction, ValidatorId};
 
 use crate::fixture::{CHAIN_ID, Fixture, Options, build_genesis_tip, get_validator_key};
 use crate::former_keys::build_rotation_block;
@@ -215,42 +212,5 @@ fn test_bug_987_owner_resubmits_the_batches_above_a_gap_that_no_peer_fills() {
             if is_gap_filled { &[] } else { &hashes[1..] },
             "is_restarted: {is_restarted}"
         );
-    }
-}
-
-/// Delivers two batches more than fit one block, and returns their hashes.
-fn deliver_backlog(fixture: &mut Fixture, lane: ValidatorId) -> Vec<Hash> {
-    let mut tip = LaneTip::EMPTY;
-    let deliver_batch = |_| {
-        let transactions = Records::from_bytes(vec![1; size_of::<Transaction>() * MAX_BATCH_TRANSACTIONS]).unwrap();
-        let batch = Batch::seal(&CHAIN_ID, &derive_validator_key(lane), lane, tip, transactions);
-        tip = get_tip(&batch);
-        fixture.deliver_message(lane, Message::Batch(Arc::new(batch)));
-        tip.hash
-    };
-    (0..MAX_BLOCK_TRANSACTIONS / MAX_BATCH_TRANSACTIONS + 2).map(deliver_batch).collect()
-}
-
-#[test]
-fn test_bug_998_second_successor_defers_its_copies_until_blocks_have_spare_capacity() {
-    for has_backlog in [false, true] {
-        let mut fixture = Fixture::boot_validator(2, Options::default());
-        fixture.complete_recovery();
-        let mut claimed = deliver_backlog(&mut fixture, OWNER);
-        let unclaimed = claimed.pop().unwrap();
-        fixture.fetch_block(build_rotation_block(&fixture, OWNER));
-        let claim = LaneMessage::Takeover { lane: OWNER, epoch: 1, sequence: claimed.len() as u64 };
-        fixture.deliver_message(1, Message::Lane(claim));
-        fixture.advance_time(1000);
-        assert_eq!(take_resubmitted(&mut fixture), [unclaimed]);
-        if has_backlog {
-            deliver_backlog(&mut fixture, 1);
-        }
-        (0..1000).for_each(|_| fixture.advance_time(10));
-        let released = fixture.take_effects(|effect| match effect {
-            Effect::ResubmitUnexecuted(batches) => Some(batches),
-            _ => None,
-        });
-        assert_eq!(released.concat(), if has_backlog { Vec::new() } else { claimed });
     }
 }
