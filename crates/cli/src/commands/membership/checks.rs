@@ -1,10 +1,11 @@
 //! Checks a change against the running network. The node that receives it repeats these checks.
 
+use std::cmp::max_by_key;
+use std::pin::pin;
 use std::time::Instant;
 
 use anyhow::{Context, Result};
 use futures_util::StreamExt;
-use futures_util::future::select_ok;
 use futures_util::stream::FuturesUnordered;
 use qledger_client::{ClientError, RawClient};
 use qledger_registry::{
@@ -63,12 +64,20 @@ async fn check_ready_nodes(network: &NetworkArguments, membership: &Membership, 
     Err(refusal.or(failure).context(NO_ANSWER)?)
 }
 
-/// The ready nodes as the first listed node that answers sees them.
-pub async fn fetch_ready_nodes(network: &NetworkArguments) -> Result<Vec<ReadyNode>> {
+/// The longest list of ready nodes that a listed node has, because one that has just started sees too few.
+pub async fn fetch_ready_nodes(network: &NetworkArguments, membership: &Membership) -> Result<Vec<ReadyNode>> {
     let options = network.build_connection_options()?;
     let fetch_view = async |url: String| RawClient::new(&url, &options)?.get_readiness().await;
-    let views = network.list_urls()?.into_iter().map(|url| Box::pin(fetch_view(url)));
-    Ok(tokio::time::timeout(STATUS_TIMEOUT, select_ok(views)).await??.0.ready_nodes)
+    let views: FuturesUnordered<_> = network.list_urls()?.into_iter().map(fetch_view).collect();
+    let (mut views, mut ready_nodes) = (pin!(views.take_until(tokio::time::sleep(STATUS_TIMEOUT))), Vec::new());
+    while ready_nodes.len() < membership.list_active().count()
+        && let Some(view) = views.next().await
+    {
+        if let Ok(view) = view {
+            ready_nodes = max_by_key(ready_nodes, view.ready_nodes, Vec::len);
+        }
+    }
+    Ok(ready_nodes)
 }
 
 /// It refuses nothing, because a stolen key must be replaced whatever that costs.

@@ -77,7 +77,7 @@ pub fn sign_rotation(arguments: RotateArguments) -> Result<()> {
     let rotation = Rotation { validator, sequence: current.rotation_count + 1, key, address };
     let rotation = rotation.try_sign(&chain_id, &open_key(&operator_key)?)?;
     // `submit` repeats this check.
-    if let Ok(ready_nodes) = run_async(fetch_ready_nodes(&destination.network)) {
+    if let Ok(ready_nodes) = run_async(fetch_ready_nodes(&destination.network, &membership)) {
         print_rotation_pause(&membership, &rotation, &ready_nodes);
     }
     let operation = match validator_key.and_then(|key| key.location).filter(|_| requires_key_proof(&membership)) {
