@@ -41,7 +41,7 @@ def start_network_in_the_past(cluster: Cluster, offset_s: int = 3 * 86_400) -> N
     cluster.wait_until_voting(*cluster.indexes)
 
 
-def override_address(cluster: Cluster, index: int, peer: int, address: str) -> None:
+def override_address(cluster: Cluster, index: int, peer: int, address: str | None) -> None:
     name = cluster.genesis["validators"][peer]["name"]
     cluster.configure_nodes({f'network.address_overrides."{name}"': address}, index)
 
