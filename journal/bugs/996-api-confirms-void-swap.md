@@ -6,8 +6,8 @@ A model tester found it on 50419b25. The fix of bug 974 covered only `--config`.
 
 **Cause.** The stale peer supplied a used sequence. The syncing validator listed and announced the declaration, which the command takes as its confirmation.
 
-**Fix** (SW5). A validator announces no declaration before it has caught up, and its halt report omits its own while it is syncing.
-The admin status still lists it, because `swap --config` derives the next sequence from that list.
+**Fix** (SW5). A validator announces no declaration before it has caught up, and the command takes no confirmation from a syncing node's halt report.
+The first fix omitted the validator's own declaration from that report instead. That also hid a confirmed swap after a failover, and failed the test of bug 927.
 
 **Test.** `testing/regressions/test_bug_996_*`.
 

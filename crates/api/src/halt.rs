@@ -39,9 +39,6 @@ pub fn build_halt_report(
     let voters = is_halted.then(|| Voters::new(status, &votes));
     let cause = voters.as_ref().and_then(|voters| voters.find_cause(status));
     let next_steps = voters.map_or(Vec::new(), |voters| list_next_steps(status, &votes, &voters, cause));
-    // SW5: a block that a syncing node lacks may have used the sequence of its own swap.
-    let mut declarations = status.declarations.clone();
-    declarations.retain(|swap| status.state != NodeState::Syncing || Some(swap.validator) != status.validator);
     HaltReport {
         state,
         is_halted,
@@ -65,7 +62,7 @@ pub fn build_halt_report(
         contradicted_implementations: status.contradicted_implementations.clone(),
         first_difference: details.difference.map(|(difference, _)| difference),
         disputed_transaction: details.transaction,
-        declarations,
+        declarations: status.declarations.clone(),
         swap_states: status.swap_states.clone(),
         disputes: status.disputes.iter().map(|votes| build_vote_report(membership, votes)).collect(),
     }

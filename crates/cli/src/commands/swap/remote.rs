@@ -8,7 +8,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use qledger_client::{Client, RawClient};
 use qledger_quorum::{VoterModel, verify_declaration};
-use qledger_schema::HaltReport;
+use qledger_schema::{HaltReport, NodeState};
 use qledger_types::{ChainVerifier, Declaration, Membership, Signable, Signed};
 
 use super::availability::Availability;
@@ -155,6 +155,8 @@ async fn send_until_confirmed(
         }
         let resend_time = tokio::time::Instant::now() + RESEND_INTERVAL;
         while let Ok(Some((index, report))) = tokio::time::timeout_at(resend_time, reports.next()).await {
+            // SW5: a block that a syncing node lacks may have used the sequence.
+            let report = report.ok().filter(|report| report.state != NodeState::Syncing);
             let pending = report.map(|report| report.declarations).unwrap_or_default();
             unconfirmed.retain(|declaration| !pending.contains(&declaration.content));
             if unconfirmed.is_empty() {
