@@ -249,7 +249,7 @@ It covers the commits after 0cb4b43a, up to 6b4f539a. Verdicts are from reading,
 - `test_bug_931_nodes_with_trusted_headers_*` | the fixed case lost its mark, with the same heights and timeout. A third case is an expected failure | stricter
 - `test_bug_984_waiting_lookup_*` | expects the size of the keys instead of the body | as strict: still exact, and bug 1006's fix frees the body
 - `test_bug_998_full_backlog_*` | lost its mark, keeps its 60 blocks, and also requires an empty backlog | stricter. After this review, the revert of the fix restored the expected failure (bugs 1012, 1013)
-- `test_bug_912_node_that_syncs_during_*`, `test_bug_977_*`, `test_bug_983_*`, `test_bug_1000_*`, `test_bug_1001_*` | lost their marks, with the same assertions and timeouts | stricter
+- `test_bug_912_node_that_syncs_during_*`, `test_bug_977_*`, `test_bug_983_*`, `test_bug_1000_*`, `test_bug_1001_*` | lost their marks, with the same assertions and timeouts (that of 1000 was restored when its fix was reverted) | stricter
 - `test_bug_107_edit_of_the_sender_*` | one more recipient | stricter
 - `test_bug_961_*` | the revert of the fix deleted its two new tests | identical to 0cb4b43a
 - `test_bug_953_*is_down`, `test_bug_974_*`, `test_bug_985_node_stays_up_*`, `pending_changes.rs`, the API's fixture | helpers were extracted or exported | as strict

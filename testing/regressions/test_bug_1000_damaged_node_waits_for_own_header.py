@@ -9,6 +9,7 @@ from cluster import Cluster
 from cluster_operations import override_address, rotate_validator_key
 from polling import poll_until
 from proxies import TcpProxy
+from regression import check_regression, mark_known_bug
 
 
 def restart_with_header(cluster, has_trigger):
@@ -84,6 +85,7 @@ def prepare_aged_case(cluster, has_trigger):
 
 
 @pytest.mark.extended("takes two minutes")
+@mark_known_bug(1000)
 @pytest.mark.parametrize(
     "prepare_case", [prepare_single_case, prepare_aged_case, prepare_header_case, prepare_rotation_case]
 )
@@ -91,4 +93,5 @@ def test_bug_1000_finality_resumes_after_damage(prepare_case):
     with Cluster(interval_ms=50) as cluster:
         final_height = prepare_case(cluster, has_trigger=True)
         cluster.start_nodes(*cluster.indexes)
-        assert poll_until(lambda: min(map(cluster.get_height, cluster.indexes)) > final_height + 5, 70)
+        with check_regression():
+            assert poll_until(lambda: min(map(cluster.get_height, cluster.indexes)) > final_height + 5, 70)

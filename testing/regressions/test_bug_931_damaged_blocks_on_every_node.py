@@ -39,7 +39,8 @@ def test_bug_931_nodes_repair_each_other(has_rotation):
 
 @pytest.mark.extended("takes over a minute")
 @pytest.mark.parametrize(
-    ("trusted_height", "height_step"), [(140, 0), (140, 1), pytest.param(100, 0, marks=mark_known_bug(931))]
+    ("trusted_height", "height_step"),
+    [(140, 0), pytest.param(140, 1, marks=mark_known_bug(931)), pytest.param(100, 0, marks=mark_known_bug(931))],
 )
 def test_bug_931_nodes_with_trusted_headers_repair_each_other(trusted_height, height_step):
     with Cluster(interval_ms=50) as cluster:

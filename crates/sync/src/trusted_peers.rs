@@ -121,8 +121,6 @@ pub struct TrustedPeers<T> {
     trusted: TrustedHeader,
     /// The trusted header, if it ends an epoch and the node stores it. Peers never prune those.
     epoch_end: Option<Header>,
-    /// The trusted header and its nearest ancestors, newest first, as far as the node stores them.
-    stored_headers: Vec<Header>,
     header: SetOnce<Header>,
     peers: Mutex<BTreeSet<PublicKey>>,
 }
@@ -155,47 +153,13 @@ impl<T: Transport> Transport for TrustedPeers<T> {
 
 impl<T: Transport> TrustedPeers<T> {
     pub fn new(transport: Arc<T>, trusted: TrustedHeader) -> Self {
-        Self {
-            transport,
-            trusted,
-            epoch_end: None,
-            stored_headers: Vec::new(),
-            header: SetOnce::new(),
-            peers: Mutex::default(),
-        }
+        Self { transport, trusted, epoch_end: None, header: SetOnce::new(), peers: Mutex::default() }
     }
 
     /// Trusts `header`, the last of its epoch.
     pub fn from_epoch_end(transport: Arc<T>, header: Header) -> Self {
         let trusted = TrustedHeader { height: header.height, block_hash: header.compute_hash() };
         Self { epoch_end: Some(header), ..Self::new(transport, trusted) }
-    }
-
-    /// Also lists a peer whose tip is the parent of one of `headers`: the hash chain from the trusted header downwards.
-    /// The node may be the only one that stored those blocks before a crash.
-    pub fn add_stored_headers(mut self, headers: impl IntoIterator<Item = Header>) -> Self {
-        let mut expected_hash = self.trusted.block_hash;
-        // Every history starts at the genesis, so that tip identifies none.
-        let is_linked = |header: &Header| {
-            header.height > 1 && std::mem::replace(&mut expected_hash, header.parent_hash) == header.compute_hash()
-        };
-        self.stored_headers = headers.into_iter().take_while(is_linked).collect();
-        self
-    }
-
-    /// Trusts the parent of `child`, and lists the peers that supply its block, which a waiting node serves too.
-    pub async fn find_parent_holders(transport: Arc<T>, child: &Header) -> Self {
-        let trusted = TrustedHeader { height: child.height.saturating_sub(1), block_hash: child.parent_hash };
-        let holders = Self::new(transport, trusted);
-        let Self { transport, peers, .. } = &holders;
-        let query_peer = |peer| async move {
-            let response = request_block(&**transport, peer, trusted.height, HISTORY_TIMEOUT_MS).await;
-            if response.is_ok_and(|finalized| finalized.block.header.compute_hash() == trusted.block_hash) {
-                peers.lock().insert(peer);
-            }
-        };
-        stream::iter(transport.list_peers()).for_each_concurrent(MAX_BLOCK_REQUESTS, query_peer).await;
-        holders
     }
 
     pub fn get_trusted_header(&self) -> TrustedHeader {
@@ -218,13 +182,6 @@ impl<T: Transport> TrustedPeers<T> {
             && let Ok(payload) =
                 fetch_payload(Request::Digest { max_height: 0, max_epoch: header.membership_epoch + 1 }).await
             && decode_payload::<HistoryDigest>(&payload)?.epoch_hash == self.trusted.block_hash
-        {
-            return Ok(Some(header.clone()));
-        }
-        if let Some(header) = self.stored_headers.first()
-            && let Ok(payload) = fetch_payload(Request::Digest { max_height: header.height, max_epoch: 0 }).await
-            && let Some(tip_hash) = decode_payload::<HistoryDigest>(&payload)?.block_hash
-            && self.stored_headers.iter().any(|child| child.parent_hash == tip_hash)
         {
             return Ok(Some(header.clone()));
         }

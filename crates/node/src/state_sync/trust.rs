@@ -34,8 +34,6 @@ const FORK_DETECTION_DELAY: Duration = Duration::from_secs(3);
 /// Lets the node connect to the validators of a synced state.
 const OLD_TIP_TIMEOUT: Duration = Duration::from_secs(20);
 const STORE_SEARCH_TIMEOUT: Duration = Duration::from_secs(10);
-/// How far below a stored trusted header a peer's tip may be. A crash loses only the last few commits of a quorum.
-const MAX_PEER_LAG_HEIGHTS: usize = 16;
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 const WARNING_INTERVAL: Duration = Duration::from_secs(5);
 const INSTRUCTION: &str =
@@ -116,9 +114,7 @@ pub async fn establish_trust(
         let is_exempt = is_known_validator(node, ledger.as_deref());
         let selected = if has_reached_header { None } else { select_header(node, ledger.as_deref(), is_exempt)? };
         let peers = Arc::new(match (selected, find_unreached_rotation(node, ledger.as_deref())?) {
-            (Some(trusted), _) => {
-                TrustedPeers::new(node.clone(), trusted).add_stored_headers(read_stored_headers(node, trusted.height)?)
-            }
+            (Some(trusted), _) => TrustedPeers::new(node.clone(), trusted),
             (None, Some(header)) => TrustedPeers::from_epoch_end(node.clone(), header),
             (None, None) => break,
         });
@@ -136,13 +132,7 @@ pub async fn establish_trust(
         ledger.iter().for_each(|ledger| node.connect_validators(&ledger.get_head().tip.registry.membership));
         serve_stored_blocks(node, ledger.as_ref(), peers.get_trusted_header())?;
         let (peers, header) = match ledger {
-            Some(ref current) => match fetch_or_fill_gap(node, current, find_peers).await? {
-                Some(found) => found,
-                None => {
-                    ledger = reopen_ledger(node, current).await?;
-                    continue;
-                }
-            },
+            Some(_) => find_peers.await,
             None => match fetch_or_recover(node, find_peers).await? {
                 FetchOutcome::Fetched(found) => found,
                 FetchOutcome::Recovered(recovered) => {
@@ -266,13 +256,6 @@ fn read_newest_header(node: &Node) -> Result<Option<Header>> {
     let mut heights = archive.list_stored_heights().into_iter().flatten().rev();
     let newest = heights.find_map(|height| archive.read_block(height).transpose()).transpose()?;
     Ok(newest.map(|finalized| finalized.block.header.clone()))
-}
-
-/// The consecutive intact headers from `max_height` downwards, at most `MAX_PEER_LAG_HEIGHTS`.
-fn read_stored_headers(node: &Node, max_height: Height) -> Result<Vec<Header>> {
-    let archive = Archive::open(&node.config.data_dir, node.chain_id)?;
-    let heights = (1..=max_height).rev().take(MAX_PEER_LAG_HEIGHTS);
-    Ok(heights.map_while(|height| Some(archive.read_block(height).ok()??.block.header.clone())).collect())
 }
 
 /// `None` at the genesis.
@@ -500,63 +483,19 @@ async fn advance_ledger(
     }
     let Some(ledger) = ledger else { return Ok(None) };
     let height = ledger.get_height();
-    commit_peer_blocks(peers, &ledger).await?;
-    let is_stalled = ledger.get_height() == height;
-    if is_stalled && let Some(holders) = find_gap_holders(node, &ledger).await? {
-        commit_peer_blocks(&holders, &ledger).await?;
+    for peer in peers.list_peers() {
+        tokio::select! {
+            result = peers.commit_blocks(peer, &ledger) => result?,
+            () = wait_for_state_damage(&ledger) => return reopen_ledger(node, &ledger).await,
+        }
     }
-    if ledger.is_state_damaged() || is_stalled && ledger.can_resume_replay()? {
-        return reopen_ledger(node, &ledger).await;
-    }
-    if is_stalled {
+    if ledger.get_height() == height {
+        if ledger.can_resume_replay()? {
+            return reopen_ledger(node, &ledger).await;
+        }
         tokio::time::sleep(RETRY_INTERVAL).await;
     }
     Ok(Some(ledger))
-}
-
-/// Returns early if the state is damaged.
-async fn commit_peer_blocks(peers: &TrustedPeers<Node>, ledger: &Arc<Ledger>) -> Result<()> {
-    for peer in peers.list_peers() {
-        tokio::select! {
-            biased;
-            () = wait_for_state_damage(ledger) => break,
-            result = peers.commit_blocks(peer, ledger) => result?,
-        }
-    }
-    Ok(())
-}
-
-/// The peers that hold the last block of the gap above the head, if there is a gap. They may lack the trusted header
-/// and follow another history above the gap, so they supply only its blocks, and no state.
-async fn find_gap_holders(node: &Arc<Node>, ledger: &Ledger) -> Result<Option<TrustedPeers<Node>>> {
-    let child = ledger.read_header_above_gap()?.filter(|child| child.height > ledger.get_height() + 1);
-    let Some(child) = child else { return Ok(None) };
-    Ok(Some(TrustedPeers::find_parent_holders(node.clone(), &child).await))
-}
-
-/// Awaits `fetch`, and fills the gap above the head while it stalls. `None` if the ledger must be opened again.
-async fn fetch_or_fill_gap<T>(
-    node: &Arc<Node>,
-    ledger: &Arc<Ledger>,
-    fetch: impl Future<Output = T>,
-) -> Result<Option<T>> {
-    let mut fetch = std::pin::pin!(fetch);
-    loop {
-        let find_holders = async {
-            tokio::time::sleep(WARNING_INTERVAL).await;
-            find_gap_holders(node, ledger).await
-        };
-        let holders = tokio::select! {
-            fetched = &mut fetch => return Ok(Some(fetched)),
-            holders = find_holders => holders?,
-        };
-        // Outside `select!`, because a cancellation would leave queued commits above the head.
-        let Some(holders) = holders else { continue };
-        commit_peer_blocks(&holders, ledger).await?;
-        if ledger.is_state_damaged() || ledger.can_resume_replay()? {
-            return Ok(None);
-        }
-    }
 }
 
 async fn reopen_ledger(node: &Arc<Node>, ledger: &Ledger) -> Result<Option<Arc<Ledger>>> {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use parking_lot::{Condvar, Mutex};
 use qledger_state::{CertifiedState, Checkpoint};
-use qledger_types::{CertifiedHeader, ChainVerifier, FinalizedBlock, Header, Height, MembershipTransition};
+use qledger_types::{CertifiedHeader, ChainVerifier, FinalizedBlock, Height, MembershipTransition};
 use rayon::prelude::*;
 use tokio::sync::watch;
 
@@ -344,14 +344,6 @@ impl Ledger {
     pub fn read_stored_header(&self, height: Height) -> Result<Option<CertifiedHeader>> {
         let Some(summary) = self.shared.stores.blocks.read_summary(height)? else { return Ok(None) };
         Ok(Some(CertifiedHeader { header: summary.block.header.clone(), certificate: summary.certificate }))
-    }
-
-    /// The header of the lowest intact block above the head, among those that were stored when the ledger opened. Reads the disk.
-    pub fn read_header_above_gap(&self) -> Result<Option<Header>> {
-        let min_height = self.get_height() + 1;
-        let mut heights = self.shared.initial_heights.iter().flat_map(|range| range.start.max(min_height)..range.end);
-        let lowest = heights.find_map(|height| self.shared.stores.blocks.read_block(height).transpose()).transpose()?;
-        Ok(lowest.map(|finalized| finalized.block.header.clone()))
     }
 
     fn start_threads(stores: Stores, recovered: Recovered) -> Result<Arc<Self>> {

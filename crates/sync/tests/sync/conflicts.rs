@@ -134,29 +134,6 @@ async fn test_bug_911_peer_that_relays_the_trusted_header_supplies_no_false_bloc
 }
 
 #[tokio::test]
-async fn test_bug_1000_lower_peer_is_listed_only_on_the_stored_history() {
-    let (chain, fork) = (TestChain::new(8), TestChain::with_seed(8, STATIC_SEED));
-    let servers =
-        [fork.open_server(8).await, fork.open_server(6).await, chain.open_server(0).await, chain.open_server(6).await];
-    let transport = MockTransport::new(servers.each_ref().map(build_honest_responder));
-    let get_header = |height| chain.get_entry(height).finalized.block.header.clone();
-    let holders = TrustedPeers::find_parent_holders(transport.clone(), &get_header(7)).await;
-    assert_eq!(holders.list_peers(), [build_peer_key(3)]);
-
-    let trusted = TrustedHeader { height: 8, block_hash: chain.get_entry(8).tip.block_hash };
-    let peers = TrustedPeers::new(transport, trusted).add_stored_headers((1..=8).rev().map(get_header));
-    let wait_for_all_responses = async {
-        assert_eq!(*peers.wait_for_header().await, get_header(8));
-        tokio::time::sleep(std::time::Duration::from_millis(500)).await;
-    };
-    tokio::select! {
-        () = wait_for_all_responses => {}
-        never = peers.run_discovery() => match never {},
-    }
-    assert_eq!(peers.list_peers(), [build_peer_key(3)]);
-}
-
-#[tokio::test]
 async fn test_bug_935_only_a_hash_chain_links_a_header_to_a_tip() {
     let (chain, fork) = (TestChain::new(8), TestChain::with_seed(8, STATIC_SEED));
     let servers = [fork.open_server(8).await, chain.open_server(8).await];
