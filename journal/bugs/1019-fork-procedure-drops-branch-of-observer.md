@@ -1,15 +1,19 @@
-# Bug 1019: the fork procedure restarts the ledger if only an observer has the kept branch (open)
+# Bug 1019: the fork procedure restarts the ledger if only an observer has the kept branch
 
-A model tester found it. It is a limit of the fix of [bug 994](994-fork-procedure-loses-ledger-after-rotation.md).
+A model tester found it.
 
-**How it showed.** All validators were restored from backups, and forked from an observer. The operators kept the observer's branch, and emptied every validator.
-The validators became `live` on a third history from the genesis, although the observer was connected. A payment that both branches had settled was missing.
-With the kept head as `trusted_header`, they followed the kept branch.
+**How it showed.** After the runbook's steps, the emptied validators began a third history from the genesis. A confirmed payment that both branches had was lost.
 
-**Cause** (by reading). F7 requests nothing from an observer at or below `resolved_fork_height`. The check of bug 994 runs only for a rejoin permit, which is not needed if every validator is empty.
+**Cause.** F7 requests nothing from an observer up to `resolved_fork_height`. If all validators are emptied, they need no permit, so the check of bug 994 did not run.
 
-**Why it is open.** No time was left to test a fix, and none was tried.
+**Fix** (F8). With `resolved_fork_height` set, a validator at the genesis does not end its signer's recovery without a permit. Its log and the runbook name the remedy, a `trusted_header` of the kept head.
 
-**Fix to try.** Refuse an empty `data_dir` with `resolved_fork_height` but without `trusted_header`. Until then, the runbook asks for that header.
+**Options** (by reasoning).
+- Syncing from the observer would reopen bug 963, because its certificates do not show which branch was kept.
+- Refusing to start without `trusted_header` would break the procedure where a validator has the kept branch.
 
-**Test.** `testing/regressions/test_bug_1019_*.py`: a case that is marked as expected to fail, and its control.
+**Limit.** `node rejoin` still starts from the genesis if no connected peer proves a block (bug 994).
+
+**Test.** `test_bug_1019_validators_follow_the_kept_branch` fails without the fix. The tests of bugs 418 (in `crates/replica`), 964, 995 and 1009 build a branch from the genesis, and now set `resolved_fork_height` after the first blocks.
+
+**Cost** (not measured). In this case the network halts until the operators set `trusted_header`.

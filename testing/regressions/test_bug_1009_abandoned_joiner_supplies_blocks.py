@@ -33,9 +33,14 @@ def test_bug_1009_emptied_validator_takes_no_blocks_from_a_joiner_of_the_abandon
         cluster.stop_processes(*range(4))
 
         # The kept branch starts at the genesis, and lists the joiner only as an observer.
-        cluster.configure_nodes({"replica.resolved_fork_height": fork_height}, *range(5))
+        cluster.configure_nodes({"replica.resolved_fork_height": fork_height}, JOINER)
         for index in range(4):
             shutil.rmtree(cluster.get_data_directory(index))
+        cluster.start_network()
+        # With resolved_fork_height, validators do not sign at the genesis (F8).
+        cluster.wait_for_height(2, *range(4))
+        cluster.stop_processes(*range(4))
+        cluster.configure_nodes({"replica.resolved_fork_height": fork_height}, *range(4))
         cluster.start_network()
         cluster.wait_for_height(fork_height + 5, 1, timeout_s=120)
         cluster.start_nodes(JOINER)

@@ -46,10 +46,15 @@ def test_bug_995_observers_abandoned_transition_refutes_no_state_of_the_kept_bra
         cluster.stop_processes(*cluster.indexes)
 
         # The kept branch starts at the genesis, and has no membership change.
-        cluster.configure_nodes({"replica.resolved_fork_height": fork_height}, *range(5))
+        cluster.configure_nodes({"replica.resolved_fork_height": fork_height}, OBSERVER)
         cluster.configure_nodes({"storage.retain_heights": 64})
         for index in cluster.indexes:
             shutil.rmtree(cluster.get_data_directory(index))
+        cluster.start_network()
+        # With resolved_fork_height, validators do not sign at the genesis (F8).
+        cluster.wait_for_height(2, *cluster.indexes)
+        cluster.stop_processes(*cluster.indexes)
+        cluster.configure_nodes({"replica.resolved_fork_height": fork_height})
         cluster.start_network()
         cluster.wait_for_pruning(1, 1, 2, 3)
         cluster.wait_for_height(fork_height, 1)

@@ -414,6 +414,8 @@ pub enum Report {
     ForeignVote {
         height: Height,
     },
+    /// `resolved_fork_height` is set and the validator has no block, so it does not sign (F8).
+    KeptBranchMissing,
     SignerRefused(Refusal),
     EvidenceFound(Evidence),
     Diverged {

@@ -59,6 +59,7 @@ pub(crate) struct Recovery {
     tip_holders: (Height, BTreeSet<ValidatorId>),
     /// Whether a supermajority has had this node's tip as its head. Every later tip descends from that one.
     has_kept_tip: bool,
+    has_reported_missing_branch: bool,
     /// The position of the latest vote of the own key that was passed to the signer.
     observed_position: Option<(Height, Round, Phase)>,
     /// The statements signed for validators since `status` last changed, so that a repeated query costs no signature.
@@ -356,6 +357,14 @@ impl Recovery {
         valid: Option<&ValidBlock>,
     ) -> Option<Request> {
         let status = self.status.filter(needs_statements)?;
+        // F8: a resolved fork implies that blocks exist, so signing at height 1 would start another history.
+        let lacks_kept_branch = context.settings.resolved_fork_height > 0 && context.tip.height == 0;
+        if lacks_kept_branch && context.validator.is_some() && self.permit.is_none() {
+            if !std::mem::replace(&mut self.has_reported_missing_branch, true) {
+                outbox.push_report(Report::KeptBranchMissing);
+            }
+            return None;
+        }
         let valid = valid.filter(|valid| valid.certificate.height == status.height);
         let valid_round = valid.map(|valid| valid.certificate.round);
         if self.attempt.insufficient_inputs == Some((status, valid_round)) {

@@ -261,7 +261,11 @@ impl World {
                 require!(is_possible, "node {node} reports its own vote at height {height} as foreign");
                 return Ok(());
             }
-            Report::SignerRefused(_) | Report::SwapRevoked | Report::FirstVote { .. } | Report::Stage { .. } => {
+            Report::KeptBranchMissing
+            | Report::SignerRefused(_)
+            | Report::SwapRevoked
+            | Report::FirstVote { .. }
+            | Report::Stage { .. } => {
                 return Ok(());
             }
         };

@@ -113,18 +113,21 @@ fn signer_reset_repeats_the_recovery_while_clients_are_served() {
 fn test_bug_418_own_vote_on_an_abandoned_branch_does_not_stop_voting() {
     for (resolved_fork_height, round, is_voting) in [(0, 1, false), (48, 1, false), (49, 1, true), (49, 0, true)] {
         let mut fixture = Fixture::boot_validator(2, Options::default());
+        fixture.fetch_block(build_empty_block(&fixture.tip, 0, 1));
         let vote = qledger_types::Vote { round, ..crate::fixture::build_nil_prevote(2, 50) };
         let key = qledger_types::testing::derive_validator_key(2);
         let vote = qledger_types::Signable::sign(vote, &crate::fixture::CHAIN_ID, &key);
         fixture.deliver_message(0, qledger_types::Message::Vote { vote, proposal: None });
 
         let settings = qledger_replica::Settings { resolved_fork_height, ..Default::default() };
-        let mut fixture =
-            Fixture::boot_validator(2, Options { record: fixture.record, settings, ..Options::default() });
+        let mut fixture = Fixture::boot_validator(
+            2,
+            Options { tip: fixture.tip, record: fixture.record, settings, ..Options::default() },
+        );
         fixture.complete_recovery();
-        (0..4).filter(|id| *id != 2).for_each(|id| fixture.deliver_answer(id, crate::fixture::build_answer(0, 2)));
+        (0..4).filter(|id| *id != 2).for_each(|id| fixture.deliver_answer(id, crate::fixture::build_answer(1, 2)));
         fixture.deliver_proposal(&build_empty_block(&fixture.tip, 2, BOOT_UNIX_MS));
         assert_eq!(!fixture.take_votes().is_empty(), is_voting, "{resolved_fork_height}");
-        assert_eq!(fixture.record.skip_first_round_through, 2);
+        assert_eq!(fixture.record.skip_first_round_through, 3);
     }
 }
