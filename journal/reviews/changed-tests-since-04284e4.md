@@ -259,3 +259,29 @@ It covers the commits after 0cb4b43a, up to 6b4f539a. Verdicts are from reading,
 
 Each known issue has an expected failure, and the reverse. Python's are not strict. Those of bugs 955, 978, 979 and 1014 use simulated time.
 Bugs 978 and 979 showed in 26 and 9 of 32 schedules, on 2 cores and on 20.
+
+## By the eighth tester
+
+It covers 6b4f539a..f8976d08. Verdicts are from reading, unless a run is named.
+
+### Weaker, now restored
+- `test_bug_998_deferred_copies_settle_*` | deleted by the revert fb976999 | WEAKER. It does not depend on the deferral, and passes without it (one run).
+  The tests of bugs 1012 and 1013 have its set-up, but add traffic or a second restart
+- `test_bug_998_full_backlog_*` | the revert also removed the assertion of an empty backlog | WEAKER for the case without a rotation, which passes with it (one run). The case with a rotation was not run
+
+### As strict or stricter
+- `test_bug_418_own_vote_*` in `crates/replica` | runs one height later, because of F8 | as strict: the same four cases, with the boundary between 48 and 49. `skip_first_round_through` is still exactly two above the tip
+- `test_bug_964_*` | sets `resolved_fork_height` at the restart, instead of the first start | as strict: the bug needs the setting only after that restart
+- `test_bug_995_*`, `test_bug_1009_*` | the kept branch gets the setting after its first blocks | as strict: every node has it before the abandoned node returns and a validator is emptied. The assertions and timeouts are the same
+- `test_bug_1019_*` | lost both marks, and its two cases became one sequence | stricter: it requires the halt, the warning and then the kept balance.
+  The validators now start together, and any block before `trusted_header` is set fails it
+- `test_bug_1022_*`, compared with the tester's version | no longer asserts that the first state sync starts | justified, because that sync is part of the bug. The safety assertion and its 30 s are the same, and the observer must now also answer.
+  Its author saw it fail before the revert. The test does not show that the observer ever connected
+- `test_bug_953_*stalls_the_search` | ten calls must succeed | stricter
+- simulator, `has_evidence_failover` | on by default, so every existing scenario is the same | as strict. `test_bug_988_*` keeps its script, seeds and counts, and `test_bug_1014_*` excuses only P5
+- `test_bug_998_second_successor_*`, `test_bug_1000_lower_peer_*` | deleted by the reverts | justified: they call removed code. Their files are identical to those before the fixes
+- `test_bug_998_full_backlog_*[True]`, `test_bug_1000_finality_*`, `test_bug_931_*[140-1]` | expected failures again | justified by the reverts. Their limits are the same, and each has a known issue
+- simulator `effects.rs`, `override_address` | follow the types | as strict
+
+On f8976d08, the tests of bugs 964, 995 and 1019 passed, and that of 1009 failed as expected (one run each).
+Each of the 42 bugs in the known issues has an expected failure and a journal file, and each expected failure has a known issue.

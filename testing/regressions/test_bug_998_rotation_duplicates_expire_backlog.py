@@ -41,3 +41,26 @@ def test_bug_998_full_backlog_settles_at_the_burst_rate(has_rotation):
         cluster.wait_for_height(height + MAX_BLOCK_COUNT, 0, timeout_s=600)
         with check_regression():
             assert cluster.get_balance(1) - balance == pending_count
+            assert cluster.get_metric(0, "backlog_transactions") == 0
+
+
+def test_bug_998_deferred_copies_settle_if_no_other_validator_took_them():
+    with Cluster(interval_ms=1000) as cluster:
+        cluster.start_network()
+        cluster.record_change(f"membership propose rules --window-limit={2 * BURST_CAPACITY}")
+        sender, balance = open_account(cluster), cluster.get_balance(1)
+        prepare_rotation(cluster, ENTRY_INDEX)
+        cluster.stop_processes(0, 1, 2)
+        height = cluster.get_height(ENTRY_INDEX)
+        # Two bulks exceed one height's share of the window limit.
+        for _ in range(2):
+            results = submit_transactions(cluster, ENTRY_INDEX, sender.sign_transfers(height, BULK_SIZE))
+            assert {result.outcome for result in results} == {"pending"}
+        cluster.stop_processes(ENTRY_INDEX)
+        cluster.start_nodes(0, 1, 2)
+        command = "membership submit rotation.json --config=nodes/0/node.toml"
+        cluster.wait_for_blocks(0, 2)
+        cluster.run_command(command)
+        cluster.configure_nodes({"key_path": "next.key"}, ENTRY_INDEX)
+        cluster.start_nodes(ENTRY_INDEX)
+        wait_for_value(lambda: cluster.get_balance(1) == balance + 2 * BULK_SIZE)
