@@ -285,3 +285,6 @@ It covers 6b4f539a..f8976d08. Verdicts are from reading, unless a run is named.
 
 On f8976d08, the tests of bugs 964, 995 and 1019 passed, and that of 1009 failed as expected (one run each).
 Each of the 42 bugs in the known issues has an expected failure and a journal file, and each expected failure has a known issue.
+
+With its fix disabled in a temporary build, each changed test of bugs 418, 964 and 995 failed at the bug's assertion, and it passed with the fix enabled (one run each).
+That of 995 detected the bug's second cause, the probe of an observer, in only 2 of 7 runs. The rate of its earlier version was not measured, because F8 blocks that set-up.
