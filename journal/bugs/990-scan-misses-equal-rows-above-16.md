@@ -18,3 +18,20 @@ An exact search needs one hash for each possible occurrence of each transfer. A 
 **Test.** `testing/regressions/test_bug_990_*`. Without the fix, both edits after rejections were paid. The open case is an expected failure.
 
 **Cost** (counted). 17 hashes for each rejection in the scanned blocks, and up to four lookups for each rejected row of an unrecorded version.
+
+## Second attempt at the open case
+
+It changed no code. The options were compared by reasoning, and none was built.
+
+The `pay` of 04284e4 runs up to 32 chunks of 4,096 rows concurrently, and starts no chunk once a row's outcome is unknown. So one run leaves at most 131,072 sent rows without a result, which bounds the search.
+One core computed 6.2, 6.6 and 6.0 million hashes of a reference's 39 bytes per CPU second (measured with `openssl speed`, on a loaded machine). The times below are extrapolated from 6 million.
+
+| Option | Result |
+|---|---|
+| Test every `u32` occurrence | 12 minutes for each generation of each distinct sender, recipient and amount in the scanned blocks |
+| Test 131,072 occurrences | Covers generation 0 of such a run, in 22 ms for each distinct transfer. The edit after 150,000 transfers that takes 1 s in bug 107 would take up to 55 minutes of CPU time |
+| Test 131,072 occurrences only for transfers that share two fields with an added row | Misses an edit of two fields. 10,000 added rows whose recipients another batch has paid meanwhile take 4 minutes, and a limit on these transfers leaves a further case open. It is the best partial fix, and is still untried |
+| Test as many occurrences as the file adds rows | Misses an edit that merges the rows, and makes the cost the product of the added rows and the transfers |
+| Refuse at any unknown transfer that shares two fields with an added row | Misses an edit of two fields, and another member's payment of the same price to the same recipient would stop the edit permanently |
+| Wait until pending requests have expired | A lost request leaves no result |
+| Refuse every added row on a chain that ran rule version 2 | Prevents the second payment, but also every documented correction on such a chain |
