@@ -1,17 +1,16 @@
 """`audit` must fail if a store with two branches lacks a segment of the audited heights (O65)."""
 
 import shutil
+from itertools import product
 
 import pytest
 
 from cluster import Cluster
 from cluster_operations import build_archive_settings
 from polling import wait_for_value
-from regression import check_regression, mark_known_bug
 
 
 @pytest.mark.extended("takes about a minute")
-@mark_known_bug(1023)
 def test_bug_1023_audit_fails_for_a_missing_segment_of_a_store_with_two_branches():
     with Cluster("--max-lifetime-ms=5000", interval_ms=50) as cluster:
         cluster.configure_nodes({"storage.checkpoint_interval": 4})
@@ -26,6 +25,7 @@ def test_bug_1023_audit_fails_for_a_missing_segment_of_a_store_with_two_branches
         wait_for_value(lambda: cluster.get_metric(0, "archive_uploaded_height") >= 512)
         cluster.configure_nodes({"replica.resolved_fork_height": cluster.get_height(0) + 20})
         cluster.stop_processes(*cluster.indexes)
+        abandoned_pack_names = {path.name for path in cluster.directory.glob("store/*/v1/blocks/*/*/*")}
         for index in cluster.indexes:
             shutil.rmtree(cluster.get_data_directory(index))
             shutil.copytree(cluster.directory / f"backup-{index}", cluster.get_data_directory(index))
@@ -37,11 +37,20 @@ def test_bug_1023_audit_fails_for_a_missing_segment_of_a_store_with_two_branches
         cluster.wait_for_blocks(2, 3)
         assert "heights 1 to 448" in cluster.run_command("audit audited --wait=0", nodes=(2, 3))
 
-        # The binary search over 8 segments probes height 512, and then height 256.
-        segment_paths = [path for path in cluster.directory.glob("audited/*/v1/blocks/*/*") if int(path.name) == 193]
-        assert segment_paths
-        for path in segment_paths:
-            shutil.rmtree(path)
-        result = cluster.try_command("audit audited --wait=0", nodes=(2, 3))
-        with check_regression():
-            assert result.returncode == 1 and "the audit FAILED" in result.stderr, result
+        # A binary search over 8 segments would probe heights 512, 256 and 384.
+        for first_height, fault in product((193, 257, 321), ("missing segment", "missing pack", "damaged pack")):
+            damaged_store = shutil.copytree(cluster.directory / "audited", cluster.directory / "damaged")
+            (segment_directory,) = damaged_store.glob(f"*/v1/blocks/*/{first_height:012}")
+            (kept_pack,) = (path for path in segment_directory.iterdir() if path.name not in abandoned_pack_names)
+            if fault == "missing segment":
+                shutil.rmtree(segment_directory)
+            elif fault == "missing pack":
+                kept_pack.unlink()
+            else:
+                kept_pack.write_bytes(b"damaged")
+            result = cluster.try_command("audit damaged --wait=0", nodes=(2, 3))
+            assert result.returncode == 1, (first_height, fault, result)
+            assert f"the audit FAILED at height {first_height + 63}:" in result.stderr, (fault, result)
+            if first_height == 193:
+                assert " to 448," in cluster.run_command("audit damaged --wait=0 --from-height=448", nodes=(2, 3))
+            shutil.rmtree(damaged_store)

@@ -39,6 +39,10 @@ impl Branch {
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
+
+    pub fn get_first_height(&self) -> Option<Height> {
+        self.0.first_range_value().map(|(heights, _)| heights.start)
+    }
 }
 
 type BlockWithBatches = (FinalizedBlock, Vec<Arc<Batch>>);
@@ -174,8 +178,8 @@ impl ArchiveListing {
     /// Extends `branch` down to `first_height`, from the store's last block if it is empty. Returns false if an ancestor
     /// is missing.
     pub fn trace_longest_branch(&mut self, first_height: Height) -> Result<bool> {
-        let (last_height, mut expected_hash) = match self.branch.0.first_range_value() {
-            Some((heights, _)) => (heights.start - 1, self.read_parent_hash(heights.start)?),
+        let (last_height, mut expected_hash) = match self.branch.get_first_height() {
+            Some(height) => (height - 1, self.read_parent_hash(height)?),
             None => (self.find_last_height()?.unwrap_or(0), None),
         };
         if expected_hash.is_none() && !self.branch.is_empty() {

@@ -162,7 +162,8 @@ impl Auditor {
         let (false, Source::Store(mut listing)) = (self.branch.is_empty(), self.open_source()?) else { return Ok(()) };
         ensure!(
             listing.trace_longest_branch(start_height + 1)?,
-            "the audit FAILED: a block of the longer history above height {start_height} is damaged or missing"
+            "the audit FAILED at height {}: the block of the selected history is damaged or missing",
+            listing.branch.get_first_height().map_or(start_height, |height| height - 1)
         );
         self.branch = listing.branch.clone();
         let mut source = Source::Store(listing);

@@ -20,35 +20,8 @@ pub fn select_branch(
     last_height: Height,
 ) -> Result<Option<(Height, Branch)>> {
     let Source::Store(listing) = source else { return Ok(None) };
-    // A client's connections end with the runtime of `run_async`.
-    let fetch_block_hash = |height| {
-        run_async(async {
-            let client = build_stateless_client(&arguments.network, genesis)?;
-            let is_final = client.get_latest_header().await?.height >= height;
-            Ok(if is_final { Some(client.get_header(height).await.map(|header| header.block_hash)) } else { None })
-        })
-    };
-    // A binary search for the last segment that ends with the nodes' block. That is usually the store's last one.
-    let mut segment = last_height.div_ceil(SEGMENT_HEIGHTS);
-    let (mut segments, mut found, mut witness) = (1..segment + 1, None, "the listed nodes'");
-    while !segments.is_empty() {
-        let height = segment.saturating_mul(SEGMENT_HEIGHTS).min(last_height);
-        let Ok(block_hash) = fetch_block_hash(height) else { break };
-        match block_hash {
-            Some(Ok(hash)) => match listing.find_branch(height, hash)? {
-                Some(branch) => (segments.start, found) = (segment + 1, Some((height, branch))),
-                // The store may start, or have a gap, below the audited heights.
-                None if height < arguments.from_height && listing.read_block(height)?.is_none() => {
-                    segments.start = segment + 1;
-                }
-                None => segments.end = segment,
-            },
-            // The nodes have pruned that height, and thus every lower one.
-            Some(Err(_)) => segments.start = segment + 1,
-            None => segments.end = segment,
-        }
-        segment = segments.start.midpoint(segments.end);
-    }
+    let mut found = run_async(find_network_branch(arguments, genesis, listing, last_height))?;
+    let mut witness = "the listed nodes'";
     if found.is_none() {
         (found, witness) = (find_shorter_trusted_branch(arguments, listing)?, "the trusted header's");
     }
@@ -62,6 +35,29 @@ pub fn select_branch(
     );
     print_progress!("the store has two histories at height {height}; auditing {witness}");
     Ok(Some((height.min(last_height), branch)))
+}
+
+/// The last block, at most `last_height`, that ends a segment and is the listed nodes'. `None` also if they do not serve it.
+async fn find_network_branch(
+    arguments: &Arguments,
+    genesis: &Genesis,
+    listing: &mut ArchiveListing,
+    last_height: Height,
+) -> Result<Option<(Height, Branch)>> {
+    let Ok(client) = build_stateless_client(&arguments.network, genesis) else { return Ok(None) };
+    let stored_height = listing.find_last_height()?.unwrap_or(0);
+    let Ok(latest) = client.get_latest_header().await else { return Ok(None) };
+    let segment_count = last_height.min(stored_height).min(latest.height).div_ceil(SEGMENT_HEIGHTS);
+    // A binary search would take a missing or damaged pack for the end of the branch.
+    let heights = (1..=segment_count).rev().map(|segment| segment.saturating_mul(SEGMENT_HEIGHTS).min(last_height));
+    for height in heights.filter(|height| *height <= latest.height) {
+        // The nodes are down, or have pruned this height and every lower one.
+        let Ok(header) = client.get_header(height).await else { break };
+        if let Some(branch) = listing.find_branch(height, header.block_hash)? {
+            return Ok(Some((height, branch)));
+        }
+    }
+    Ok(None)
 }
 
 /// The trusted header's block, if the store has it and its last block descends from another one.
