@@ -1,4 +1,4 @@
-# Bug 1017 (open): with a slow disk at the primary, a standby's void swap replaces a confirmed one
+# Bug 1017: with a slow disk at the primary, a standby's void swap replaces a confirmed one
 
 A model tester found it, as the remaining case of bug 983. It also occurs without that fix. 04284e4 was not run.
 
@@ -7,8 +7,13 @@ A model tester found it, as the remaining case of bug 983. It also occurs withou
 
 **Cause** (by reading). The signer's height is at most that of the key's block, so `has_unverifiable_declaration` ends before the standby has that block, and the standby overwrites the signing record (SW7).
 
-**Why it is open.** No fix was tried, for lack of time to test one.
+**Fix** (SW7). The node stores the swap at once, as before. It confirms it only once the signing record has a height above the key's block. The signer does not sync a new height by itself,
+so the node stores the swap again when the signer has entered that height. A restarted node does not know which block set the key, and uses its tip.
 
-**Option** (by reasoning). Store a declaration only once the signer has left the height that set its operator key.
+**Options** (by reasoning, not built). Deferring the store adds states in which the node and its record differ, and a restart can then discard the swap.
+A longer wait at the standby does not end in a halt, where it would block every swap that follows a void one.
 
-**Test.** `testing/regressions/test_bug_1017_*`, which is expected to fail.
+**Tests.** `testing/regressions/test_bug_1017_*`, and `test_bug_1017_*` in `protocol/pending_changes.rs`. The tester's script passed in 6 of 6 runs, which include a killed signer, and a restarted or killed standby.
+
+**Cost.** With the 4 s delay, `swap` took 4.0 to 4.1 s in 5 runs, and 0.2 s in one run without it (measured). At most one more sync of the signing record per start or key replacement with an unrecorded swap (counted).
+If the key's block is not durable within 10 s, `swap` exits with 3 (by reading).

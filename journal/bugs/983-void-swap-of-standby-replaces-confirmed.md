@@ -16,4 +16,4 @@ With an equal sequence the record wins (bug 927), so the test needs `swap sign -
 
 **Cost** (counted). Such a node confirms a swap only after it has caught up.
 
-**Limit** (by reading). The signer's height follows the primary's durable blocks. So the rule does not cover a primary that stores the swap, and fails before the key's block has reached the signer.
+**Limit** (by reading). The signer's height follows the primary's durable blocks. So the rule does not cover a primary that stores the swap, and fails before the key's block has reached the signer. [Bug 1017](1017-slow-sync-lets-void-swap-replace-confirmed.md) fixes that case.

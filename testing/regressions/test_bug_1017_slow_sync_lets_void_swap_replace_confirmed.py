@@ -4,14 +4,12 @@ from cluster import Cluster
 from cluster_operations import configure_remote_signer
 from polling import wait_for_value
 from process_faults import build_slow_sync_environment
-from regression import check_regression, mark_known_bug
 
 PRIMARY, STANDBY = 0, 4
 SIGN_COMMAND = "swap sign --genesis=genesis.json --validator=0"
 SWAP_COMMAND = "swap --config=nodes/{}/node.toml --declaration={} --allow-no-quorum"
 
 
-@mark_known_bug(1017)
 def test_bug_1017_confirmed_swap_survives_a_failover_from_a_primary_with_a_slow_disk():
     with Cluster() as cluster:
         cluster.start_process("signer", *configure_remote_signer(cluster, cluster.reserve_address(), PRIMARY, STANDBY))
@@ -38,5 +36,4 @@ def test_bug_1017_confirmed_swap_survives_a_failover_from_a_primary_with_a_slow_
         cluster.start_nodes(1, 2, 3)
         cluster.wait_until_voting(STANDBY)
         cluster.wait_for_blocks(STANDBY, 10)
-        with check_regression():
-            assert cluster.get_status(STANDBY, "implementation") == "tree"
+        assert cluster.get_status(STANDBY, "implementation") == "tree"

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use qledger_quorum::verify_declaration;
 use qledger_signer::{Output, Refusal, Request, Response, Status};
-use qledger_types::{CertifiedHeader, Declaration, Membership, PublicKey, RoundCertificate, Signed};
+use qledger_types::{CertifiedHeader, Declaration, Height, Membership, PublicKey, RoundCertificate, Signed};
 
 use crate::context::Context;
 use crate::outbox::Outbox;
@@ -47,6 +47,12 @@ pub(crate) struct SignerClient {
     is_stored_declaration_revoked: bool,
     /// Whether the own swap waits while [`Self::has_unverifiable_declaration`] holds.
     pub is_swap_deferred: bool,
+    /// The validator's operator key at the tip.
+    operator_key: Option<PublicKey>,
+    /// The first tip at which this replica had `operator_key`.
+    operator_key_height: Height,
+    /// The signer's height when it last returned its record or stored a declaration. Both requests sync that height.
+    synced_height: Height,
 }
 
 impl SignerClient {
@@ -63,6 +69,9 @@ impl SignerClient {
             stored_declaration: None,
             is_stored_declaration_revoked: false,
             is_swap_deferred: false,
+            operator_key: None,
+            operator_key_height: 0,
+            synced_height: 0,
         };
         client.start_signer(context, outbox);
         client
@@ -109,9 +118,30 @@ impl SignerClient {
         self.is_stored_declaration_revoked && self.status.is_some_and(|status| status.height > context.get_height())
     }
 
-    /// The unrecorded swap with which a standby would vote.
+    /// The unrecorded swap with which a standby would vote. SW7: a standby that cannot verify it keeps it only if the
+    /// record's height is above the block with its operator key.
     pub fn get_valid_declaration(&self) -> Option<Declaration> {
-        self.stored_declaration.as_ref().filter(|_| !self.is_stored_declaration_revoked).map(|stored| stored.content)
+        let is_confirmed = !self.is_stored_declaration_revoked && self.synced_height > self.operator_key_height;
+        self.stored_declaration.as_ref().filter(|_| is_confirmed).map(|stored| stored.content)
+    }
+
+    /// Call this for each new membership.
+    pub fn update_operator_key(&mut self, context: &Context) {
+        let operator_key = context.validator.and_then(|id| Some(context.get_membership().get_active(id)?.operator_key));
+        if std::mem::replace(&mut self.operator_key, operator_key) != operator_key {
+            self.operator_key_height = context.tip.height;
+        }
+    }
+
+    /// Stores `own` again once the signer has left `operator_key_height`, because `EnterHeight` alone is not synced.
+    pub fn sync_declaration_height(&mut self, outbox: &mut Outbox, own: &Signed<Declaration>) {
+        if self.synced_height <= self.operator_key_height
+            && self.stored_declaration.as_ref() == Some(own)
+            && let Some(status) = self.poll_idle_status(outbox, Purpose::Declaration)
+            && status.height > self.operator_key_height
+        {
+            self.send_request(outbox, Purpose::Declaration, Request::StoreDeclaration(own.clone()));
+        }
     }
 
     pub fn has_key_failure(&self) -> bool {
@@ -160,6 +190,9 @@ impl SignerClient {
         match response.result {
             Ok(output) => {
                 self.key_failure.take_if(|_| !matches!(output, Output::Done | Output::Record(_)));
+                if purpose == Purpose::Declaration || matches!(output, Output::Record(_)) {
+                    self.synced_height = response.status.height;
+                }
                 Some((purpose, output))
             }
             Err(refusal) => {

@@ -100,6 +100,7 @@ impl Replica {
         self.context.peers.set_membership(&membership);
         self.execution.verify_own_declaration(&self.context);
         self.signer.verify_stored_declaration(&self.context);
+        self.signer.update_operator_key(&self.context);
         if self.execution.is_swap_revoked(&self.context) {
             self.outbox.push_report(crate::Report::SwapRevoked);
         }

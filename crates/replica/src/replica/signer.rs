@@ -97,6 +97,9 @@ impl Replica {
             self.reconcile_swaps(self.signer.get_stored_declaration().cloned());
         }
         let (context, outbox, votes) = (&self.context, &mut self.outbox, self.consensus.get_votes());
+        if let Some(own) = self.execution.get_own_declaration(context) {
+            self.signer.sync_declaration_height(outbox, own);
+        }
         self.recovery.update_caught_up(context, outbox);
         self.recovery.send_queries(context, outbox, votes.get_valid());
         self.recovery.relay_next_query(context, outbox);

@@ -333,6 +333,21 @@ fn test_bug_956_void_declaration_neither_confirms_nor_replaces_its_repetition_wi
 }
 
 #[test]
+fn test_bug_1017_swap_is_confirmed_only_once_the_signer_has_synced_the_block_with_its_operator_key() {
+    let (mut fixture, declaration) = (boot_swapped_validator(), sign_swap_of_validator_3(77));
+    fixture.is_commit_deferred = true;
+    record_replacement(&mut fixture);
+    fixture.deliver_event(Event::Swap(declaration.clone()));
+    assert_eq!(fixture.record.declaration.as_ref(), Some(&declaration));
+    assert_eq!(fixture.get_status().declarations, []);
+    fixture.deliver_event(Event::SignerReset);
+    assert_eq!(fixture.get_status().declarations, []);
+    fixture.deliver_event(Event::Committed { height: 1 });
+    assert_eq!(fixture.get_status().declarations, [declaration.content]);
+    assert_eq!(fixture.record.parent.unwrap().header.height, 1);
+}
+
+#[test]
 fn test_bug_966_late_own_vote_does_not_make_a_void_declaration_pending() {
     let mut fixture = boot_swapped_validator();
     let round = (3..).find(|round| qledger_registry::select_proposer(&fixture.tip.registry, 1, *round) == 2).unwrap();
