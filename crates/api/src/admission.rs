@@ -61,12 +61,8 @@ pub async fn admit_transactions(
         .any(|Transaction { body, .. }| body.is_unique() || body.reference != Reference::ZERO);
     context.require_version_1_results(ledger, has_reference).await?;
     let lifetimes = Lifetimes::read_limits(context, ledger, ledger.get_height());
-    let required_height =
-        transactions.as_ref().iter().map(|transaction| lifetimes.compute_required_height(&transaction.body)).max();
-    context.require_height(ledger, required_height.unwrap_or(0)).await.map_err(|_| {
-        let message = format!("the node's height is {}, below a body's expiry_height - lifetime", ledger.get_height());
-        ApiError::new(ErrorCode::HeightNotReached, message)
-    })?;
+    let required_height = lifetimes.compute_required_height(transactions.as_ref());
+    context.require_height(ledger, required_height).await.map_err(|_| build_height_error(ledger.get_height()))?;
     let transaction_count = transactions.as_ref().len();
     let mut grant = request_grant(context, &caller.member, transactions.as_ref())?;
     wait_for_release(&grant, 0).await;
@@ -127,6 +123,11 @@ pub async fn admit_transactions(
     Ok(lookup)
 }
 
+fn build_height_error(height: Height) -> ApiError {
+    let message = format!("the node's height is {height}, below a body's expiry_height - lifetime");
+    ApiError::new(ErrorCode::HeightNotReached, message)
+}
+
 /// Precedes every lookup, so that a refusal is quick and costs the node almost nothing.
 fn request_grant(context: &Context, member: &Member, transactions: &[Transaction]) -> ApiResult<Grant> {
     let (class, count) = (RequestClass::classify_request(transactions), transactions.len());
@@ -184,12 +185,13 @@ impl Lifetimes {
         }
     }
 
-    /// The height that the payment lookup must have reached for `body`. A block up to its `unused_through` may have
+    /// The height that the payment lookup must have reached. A block up to a body's `unused_through` may have
     /// settled its reference in a body of version 1, or before a window that a missed change has shortened.
-    fn compute_required_height(&self, body: &TransactionBody) -> Height {
-        let (first_height, expiry) = body.list_heights().into_inner();
-        let is_executable = expiry <= self.height + Height::from(self.max_lifetime.unwrap_or(0));
-        if body.is_unique() && is_executable { first_height.saturating_sub(1) } else { 0 }
+    fn compute_required_height(&self, transactions: &[Transaction]) -> Height {
+        let max_expiry = self.height + Height::from(self.max_lifetime.unwrap_or(0));
+        let bodies = transactions.iter().map(|transaction| &transaction.body).filter(|body| body.is_unique());
+        let executable = bodies.map(TransactionBody::list_heights).filter(|heights| *heights.end() <= max_expiry);
+        executable.map(|heights| heights.start().saturating_sub(1)).max().unwrap_or(0)
     }
 
     /// Refuses an unexpired body that a block would skip (E7, V12, V28, V29), or that would expire behind the backlog.
@@ -204,7 +206,7 @@ impl Lifetimes {
         let (first_height, expiry) = body.list_heights().into_inner();
         let limit = if body.is_unique() { self.max_lifetime.ok_or(Refusal::RuleVersion)?.into() } else { MAX_LIFETIME };
         let is_covered = !body.is_unique() || first_height > self.payments_after;
-        if expiry > self.height + limit || !is_covered || self.compute_required_height(body) > self.height {
+        if expiry > self.height + limit || !is_covered {
             return Err(Refusal::ExpiryTooFar);
         }
         if expiry <= self.height + self.backlog_heights { Err(Refusal::BacklogFull) } else { Ok(()) }
@@ -253,6 +255,10 @@ fn screen_transactions(
     }
 
     let lifetimes = Lifetimes::read_limits(context, ledger, lookup.height);
+    // A block since the wait in `admit_transactions` may have brought another body's expiry within the limit.
+    if lifetimes.compute_required_height(transactions) > lookup.height {
+        return Err(build_height_error(lookup.height));
+    }
     apply_first_results(ledger, transactions, &mut lookup, &lifetimes, allow_incomplete_history)?;
 
     let check_transaction = |index: usize| {

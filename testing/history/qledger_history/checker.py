@@ -21,7 +21,13 @@ from .history import History
 from .payments import PaymentIndex
 from .replay import replay_heights
 from .report import Report
-from .results import ResultChecker, compute_hash_prefixes, is_history_refusal, is_rule_version_refusal
+from .results import (
+    ResultChecker,
+    compute_hash_prefixes,
+    is_history_refusal,
+    is_rule_version_refusal,
+    parse_expiry_refusal,
+)
 
 TRANSACTIONS_PER_TASK = 1 << 18
 
@@ -66,12 +72,13 @@ def check_history(history: History, job_count: int) -> Report:
     answers = list_answers(history, chain, report)
     command_answers = list_command_answers(history)
     timeline = HeightTimeline(answers + command_answers + list_served_blocks(history))
-    check_heights(history, answers, timeline, report)
+    expiry_refusals = list(filter(None, map(parse_expiry_refusal, history.exchanges)))
+    check_heights(history, answers + expiry_refusals, timeline, report)
     key_changes, payments = list_key_changes(history, chain), PaymentIndex(chain, history.version, report)
     check_documents(history, chain, payments, answers + command_answers, report)
     for exchange in history.exchanges:
         is_refusal = is_rule_version_refusal(history, chain, exchange) or is_history_refusal(exchange)
-        if exchange.status not in (0, 200) and not is_refusal:
+        if exchange.status not in (0, 200) and not is_refusal and not parse_expiry_refusal(exchange):
             check_error(history, key_changes, timeline, exchange, report)
     check_commands(history, payments, command_answers, report)
     check_gateways(history, chain, report)

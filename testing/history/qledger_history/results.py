@@ -1,5 +1,6 @@
 """Checks every result that a client got for a transaction against the chain."""
 
+import re
 from enum import IntEnum
 from functools import cached_property
 from typing import NamedTuple
@@ -105,6 +106,14 @@ def is_history_refusal(exchange: Exchange) -> bool:
     return is_submission and exchange.status == 503 and exchange.parse_error_code() == "history_incomplete"
 
 
+def parse_expiry_refusal(exchange: Exchange) -> Answer | None:
+    """Return the JSON form of refusal 3 with the height that its message names, or None for any other response."""
+    if exchange.status != 422 or exchange.split_path() != ["transactions"] or not exchange.sent:
+        return None
+    match = re.search(rb", height (\d+)\)", exchange.body)
+    return Answer(exchange, int(match[1])) if match and exchange.parse_error_code() == "expiry_too_far" else None
+
+
 class ResultChecker:
     def __init__(
         self, history: History, chain: Chain, key_changes: KeyChanges, prefixes: Array, report: Report
@@ -128,6 +137,9 @@ class ResultChecker:
         paths = ((answer, answer.exchange.split_path()) for answer in answers)
         self._check_lookups([answer for answer, path in paths if path[0] == "transactions" and path[-1] != "batch"])
         self._check_history_refusals(answers)
+        for answer in filter(None, map(parse_expiry_refusal, self._history.exchanges)):
+            for index, _ in answer.exchange.sent or []:
+                self._check_refusal(answer, index, Refusal.EXPIRY_TOO_FAR, is_height_exact=True)
 
         is_sent = self._history.build_sent_mask()
         # The recorder may store one transaction at several indexes.
@@ -286,11 +298,12 @@ class ResultChecker:
             self._applied_heights[key] = range(min(heights) + 1, max(heights) + 1) if is_known else range(0)
         return self._applied_heights[key]
 
-    def _check_refusal(self, answer: Answer, index: int, reason: int) -> None:
+    def _check_refusal(self, answer: Answer, index: int, reason: int, *, is_height_exact: bool = False) -> None:
         signed, executed_height = self._get_transaction(index), self._executions.height[index]
         body = Body.decode(signed[:112])
         max_advance = MAX_ADVANCE_PER_REQUEST_MS // self._history.genesis["parameters"]["block_interval_ms"]
-        first_height = max(get_min_height(answer.exchange), answer.height - max_advance)
+        lowest_height = max(get_min_height(answer.exchange), answer.height - max_advance)
+        first_height = answer.height if is_height_exact else lowest_height
         settings = self._chain.get_settings(first_height + 1)
         max_lifetime = settings.max_lifetime if settings and body.is_unique else MAX_LIFETIME
         is_upgraded = self._chain.get_settings(answer.height + 1) is not None

@@ -491,6 +491,45 @@ def test_history_incomplete_is_invalid_for_a_body_whose_block_the_node_has_appli
     assert set(check_history(history, 2).violation_counts) == expected_checks
 
 
+@pytest.mark.parametrize(
+    ("overrides", "expected_checks"),
+    [
+        ({}, set()),
+        ({"expiry_offset": 16}, {"refusal"}),
+        ({"is_unique": False}, {"refusal"}),
+        ({"target": "/v1/transactions?min_height={next_height}"}, {"min_height"}),
+        ({"is_stale": True}, {"monotonic_node", "restart_freshness"}),
+        ({"body": b'{"error": {"code": "expiry_too_far"}}'}, {"response_format"}),
+        ({"code": "wrong_key"}, {"response_format"}),
+        ({"target": "/v1/transactions/batch"}, {"response_format"}),
+        ({"target": "/v1/accounts/0", "sent": None}, {"response_format"}),
+        ({"status": 503}, {"response_format"}),
+    ],
+)
+def test_bug_1028_json_expiry_too_far_needs_an_expiry_above_the_limit(
+    directory: Path, overrides: Json, expected_checks: set[str]
+) -> None:
+    """Without `overrides`, node 0 refuses a body whose expiry is 17 above its height. `max_lifetime` is 16."""
+    history, fields = load_history(directory), dict(overrides)
+    is_unique, expiry_offset = fields.pop("is_unique", True), fields.pop("expiry_offset", 17)
+    sent_indexes = np.flatnonzero(history.build_sent_mask()).tolist()
+    bodies = ((index, Body.decode(history.transactions["body"][index].tobytes())) for index in sent_indexes)
+    index_by_expiry = {body.expiry_height: index for index, body in bodies if body.is_unique == is_unique}
+    *_, (read, height, index) = (
+        (exchange, view["height"], index_by_expiry[expiry])
+        for exchange, view in list_views(history, "accounts/*")
+        if exchange.node == 0 and (expiry := view["height"] + expiry_offset) in index_by_expiry
+    )
+    message = f"(expiry_height {height + expiry_offset}, height {height})"
+    body = json.dumps({"error": {"code": fields.pop("code", "expiry_too_far"), "message": message}}).encode()
+    time_us = history.events[-1].time_us if fields.pop("is_stale", False) else read.start_us
+    end_us = max(time_us, read.end_us)
+    refusal = replace(Exchange(0, "/v1/transactions", time_us, end_us, 422, body, [[index, 1]]), **fields)
+    refusal.target = refusal.target.format(next_height=height + 1)
+    history.exchanges.append(refusal)
+    assert set(check_history(history, 2).violation_counts) == expected_checks
+
+
 @pytest.mark.parametrize("has_restart", [False, True])
 def test_backlog_full_needs_a_cause(directory: Path, has_restart: bool) -> None:
     history = load_history(directory)

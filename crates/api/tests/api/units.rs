@@ -232,6 +232,27 @@ async fn lifetime_above_the_maximum_is_admitted_once_a_block_can_execute_it() {
     assert_eq!(node.submit_batch(&api, &transactions, Duration::ZERO).await, [Outcome::Pending]);
 }
 
+/// The request waits for block 1 because of its first body. That block brings the second body's expiry within the limit.
+#[tokio::test]
+async fn test_bug_1028_block_during_admission_causes_no_false_expiry_refusal() {
+    let node = TestNode::with_rules(Rules { max_lifetime_ms: 16_000, ..Rules::default() });
+    let api = node.serve_with_limits(qledger_api::Limits { min_height_timeout_ms: 50_000, ..Default::default() }).await;
+    let transactions = [16, 17].map(|expiry: u8| {
+        let expiry_height = Height::from(expiry).into();
+        let body = TransactionBody { lifetime: 15.into(), expiry_height, ..build_transfer(1, 1, expiry) };
+        body.sign(&node.chain_id, &derive_key(1))
+    });
+    let (response, ()) =
+        tokio::join!(api.submit_batch(&node.chain_id, &transactions, Duration::from_millis(1)), async {
+            wait_until(async || api.get_metrics().await.unwrap().contains("\"max_waiting_transactions\"} 2\n")).await;
+            node.finalize_empty_blocks(1).await;
+        });
+    assert_eq!(get_code(response), ErrorCode::HeightNotReached);
+    assert!(node.intake.lock().is_empty());
+    node.finalize_empty_blocks(1).await;
+    assert_eq!(node.submit_batch(&api, &transactions, Duration::ZERO).await, [Outcome::Pending; 2]);
+}
+
 #[tokio::test]
 async fn test_bug_993_pruned_result_fails_only_its_own_payment() {
     let settings = StorageSettings { checkpoint_interval: 1, retain_heights: Some(1), ..StorageSettings::default() };
