@@ -13,3 +13,6 @@ seeded test in that file, which repeats paid and pending orders under local erro
 **Cost.** `group prepare` and `group sign` now exit with 3 for their refusals.
 
 `pay` gave status 3 only if the journal beside the file had rows, although the ledger is the record of a batch. Every error of `pay --batch-id` now defaults to 3, also for an invalid file. `test_bug_201_local_error_of_pay_is_an_unknown_outcome` got status 1 with the program of 04284e4.
+
+**Every sending path.** That seeded test has 13 paths. `test_order_repeats.py` has 42: it adds the cancels, `--resend`, `group submit`, voids, the issuer's and
+members' commands, and the Rust library. It found no new bug. With the commands and nodes of 04284e4 it gets status 1 in 8 repeats of paid orders.

@@ -9,6 +9,9 @@ from typing import Any
 import httpx
 from mock_network import HttpResponse, MockNode, Request
 
+# Otherwise each httpx.Client loads the CA certificates again.
+TLS_CONTEXT = httpx.create_ssl_context(trust_env=False)
+
 
 @dataclass
 class ProxyNode:
@@ -29,7 +32,7 @@ class ProxyNode:
     server: MockNode = field(init=False)
 
     def __post_init__(self) -> None:
-        self._http = httpx.Client(base_url=f"{self.upstream_url}/v1/", trust_env=False, timeout=30)
+        self._http = httpx.Client(base_url=f"{self.upstream_url}/v1/", trust_env=False, timeout=30, verify=TLS_CONTEXT)
         self.server = MockNode(self._handle_request)
 
     def list_paths(self) -> list[str]:
