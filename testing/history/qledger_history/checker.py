@@ -71,11 +71,11 @@ def check_history(history: History, job_count: int) -> Report:
     chain = build_chain(history, report)
     answers = list_answers(history, chain, report)
     command_answers = list_command_answers(history)
-    timeline = HeightTimeline(answers + command_answers + list_served_blocks(history))
     expiry_refusals = list(filter(None, map(parse_expiry_refusal, history.exchanges)))
+    timeline = HeightTimeline(answers + expiry_refusals + command_answers + list_served_blocks(history))
     check_heights(history, answers + expiry_refusals, timeline, report)
     key_changes, payments = list_key_changes(history, chain), PaymentIndex(chain, history.version, report)
-    check_documents(history, chain, payments, answers + command_answers, report)
+    check_documents(history, chain, payments, answers + expiry_refusals + command_answers, report)
     for exchange in history.exchanges:
         is_refusal = is_rule_version_refusal(history, chain, exchange) or is_history_refusal(exchange)
         if exchange.status not in (0, 200) and not is_refusal and not parse_expiry_refusal(exchange):

@@ -213,6 +213,8 @@ def check_documents(
                 report.add_violation("durability", f"{exchange.describe()}: height {height} is not in the final chain")
             case ["transactions", "batch"]:
                 pass
+            case ["transactions"] if exchange.status != 200:
+                pass
             case ["transactions", *_] if (answer := exchange.parse_json())["receipt"]:
                 check_receipt(chain, exchange, answer, report)
             case ["accounts", _] if exchange.get_parameter("proof") == "true":

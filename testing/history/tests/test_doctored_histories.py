@@ -499,6 +499,10 @@ def test_history_incomplete_is_invalid_for_a_body_whose_block_the_node_has_appli
         ({"is_unique": False}, {"refusal"}),
         ({"target": "/v1/transactions?min_height={next_height}"}, {"min_height"}),
         ({"is_stale": True}, {"monotonic_node", "restart_freshness"}),
+        (
+            {"is_above_chain": True},
+            {"durability", "linearizable_read", "monotonic_node", "refusal", "restart_freshness"},
+        ),
         ({"body": b'{"error": {"code": "expiry_too_far"}}'}, {"response_format"}),
         ({"code": "wrong_key"}, {"response_format"}),
         ({"target": "/v1/transactions/batch"}, {"response_format"}),
@@ -520,7 +524,8 @@ def test_bug_1028_json_expiry_too_far_needs_an_expiry_above_the_limit(
         for exchange, view in list_views(history, "accounts/*")
         if exchange.node == 0 and (expiry := view["height"] + expiry_offset) in index_by_expiry
     )
-    message = f"(expiry_height {height + expiry_offset}, height {height})"
+    named_height = history.final_height + 1000 if fields.pop("is_above_chain", False) else height
+    message = f"(expiry_height {height + expiry_offset}, height {named_height})"
     body = json.dumps({"error": {"code": fields.pop("code", "expiry_too_far"), "message": message}}).encode()
     time_us = history.events[-1].time_us if fields.pop("is_stale", False) else read.start_us
     end_us = max(time_us, read.end_us)
