@@ -288,3 +288,21 @@ Each of the 42 bugs in the known issues has an expected failure and a journal fi
 
 With its fix disabled in a temporary build, each changed test of bugs 418, 964 and 995 failed at the bug's assertion, and it passed with the fix enabled (one run each).
 That of 995 detected the bug's second cause, the probe of an observer, in only 2 of 7 runs. The rate of its earlier version was not measured, because F8 blocks that set-up.
+
+## The fixes of bugs 1017, 1023 and 1028
+
+Each verdict is by a different model tester, who did not write the change.
+
+### Weaker in two checks, now restored
+- the history checker, 0a60a92b (bug 1028) | accepts a JSON 422 `expiry_too_far`, where it reported every 422 | justified, because `docs/api.md` specifies that refusal.
+  The expiry must exceed the limit at exactly the named height, which is stricter than for binary results, so the false refusal of bug 1028 still fails.
+  So does a 422 with another code, path or message format. The checks of binary results are the same, and no scenario, limit or seed changed.
+  WEAKER for the named height: it was not compared with the final chain (`durability`), and did not bound later reads at other nodes (`linearizable_read`).
+  A doctored refusal 1000 heights above the final chain got neither violation (measured). The tester added both checks and the case `is_above_chain`, which fails without them.
+  All 120 tests in `test_doctored_histories.py` pass with them (one run)
+
+### As strict or stricter
+- `test_bug_1017_*`, c30a585b, by the model tester of that fix | lost its mark and `check_regression`, with the same steps and assertion | stricter.
+  It failed at the final assertion in 3 of 3 runs before the fix, and passed in 3 of 3 with it. It never kills the signer, so only the new protocol test checks the second store (read, not run)
+- `test_bug_1023_*`, 8cded689, by the model tester of that fix | lost its mark, has nine fault cases instead of one, and requires the exact height | at least as strict: it keeps the set-up, the control and the old case.
+  It fails at the old case before the fix, and passed in 3 of 3 runs with it. The old test, run with `--runxfail`, also fails before the fix and passes with it
