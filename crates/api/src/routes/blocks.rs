@@ -1,6 +1,7 @@
 //! Finalized blocks, their receipts and their transactions.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Json;
 use axum::extract::State;
@@ -13,6 +14,10 @@ use crate::context::Context;
 use crate::error::{ApiError, ApiResult};
 use crate::extract::{Path, Query, ReadQuery};
 
+/// Backfill has a separate task for the batches of this many heights below the head (Y9).
+const RECENT_HEIGHT_COUNT: u64 = 256;
+const BATCH_POLL_INTERVAL: Duration = Duration::from_millis(20);
+
 /// Runs `read` on a blocking thread, for the finalized height that `height_text` names.
 async fn read_height<T: Send + 'static>(
     context: &Context,
@@ -20,6 +25,11 @@ async fn read_height<T: Send + 'static>(
     query: ReadQuery,
     read: fn(&Ledger, Height) -> ApiResult<T>,
 ) -> ApiResult<T> {
+    let (ledger, height) = resolve_height(context, height_text, query).await?;
+    context.read_history(&context.history_workers, ledger, move |ledger| read(ledger, height)).await
+}
+
+async fn resolve_height(context: &Context, height_text: &str, query: ReadQuery) -> ApiResult<(Arc<Ledger>, Height)> {
     let requested_height = (height_text != "latest").then(|| height_text.parse()).transpose().map_err(|_| {
         ApiError::from_request(format!("height is {height_text:.40}, expected a whole number or `latest`"))
     })?;
@@ -30,7 +40,22 @@ async fn read_height<T: Send + 'static>(
         let message = format!("block {height} is not finalized yet; the node's height is {latest_height}");
         return Err(ApiError::new(ErrorCode::NotFound, message));
     }
-    context.read_history(&context.history_workers, ledger, move |ledger| read(ledger, height)).await
+    Ok((ledger, height))
+}
+
+/// A node that fetched a block publishes it before it has the batches, and clients do not repeat `history_unavailable`.
+/// Waits up to `min_height_timeout_ms`, and only for a recent block that is stored.
+async fn wait_for_batches(context: &Context, ledger: &Ledger, height: Height) {
+    if ledger.get_height().saturating_sub(height) > RECENT_HEIGHT_COUNT {
+        return;
+    }
+    let poll_batches = async {
+        while ledger.list_incomplete_heights().contains(&height) {
+            tokio::time::sleep(BATCH_POLL_INTERVAL).await;
+        }
+    };
+    let timeout = Duration::from_millis(context.config.limits.min_height_timeout_ms.into());
+    context.shutdown.run_until_cancelled(tokio::time::timeout(timeout, poll_batches)).await;
 }
 
 /// Get a finalized block with its certificate
@@ -106,7 +131,9 @@ pub async fn get_block_transactions(
     Path(height): Path<String>,
     Query(query): Query<ReadQuery>,
 ) -> ApiResult<BinaryList> {
-    let read = |ledger: &Ledger, height| {
+    let (ledger, height) = resolve_height(&context, &height, query).await?;
+    wait_for_batches(&context, &ledger, height).await;
+    let read = move |ledger: &Ledger| {
         let batches = if height == 0 { Some(Vec::new()) } else { ledger.read_block_batches(height)? };
         let batches = batches.ok_or_else(|| build_history_error("transactions", height))?;
         let transactions: Vec<Transaction> =
@@ -114,5 +141,5 @@ pub async fn get_block_transactions(
         drop(batches);
         Ok(BinaryList::new(&ledger.get_chain_id(), height, &transactions))
     };
-    read_height(&context, &height, query, read).await
+    context.read_history(&context.history_workers, ledger, read).await
 }
