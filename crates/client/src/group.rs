@@ -118,6 +118,9 @@ impl Client {
             // The preparer may have verified a later height than this client.
             self.get_signing_height().await?;
             let options = CheckOptions { min_unused_through: get_signed_height(bodies), ..CheckOptions::default() };
+            if let Some(created_at_ms) = group.created_at_ms {
+                self.cache_bound_header(options.min_unused_through, created_at_ms).await?;
+            }
             let search = self.check_references(&mut payments, options, Purpose::SigningGroup).await?;
             if let Some(receipt) = payments.iter().find_map(|payment| search.receipts.get(&payment.id)) {
                 let (reference, from, height) = (receipt.reference, receipt.from, receipt.height);

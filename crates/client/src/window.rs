@@ -147,6 +147,22 @@ impl Client {
         Ok(())
     }
 
+    /// Caches the header at `height` if it may give `created_at_ms` a higher bound. The bound depends on the cached
+    /// headers, so another client can derive a higher one from the same time. After a failure the lower one applies.
+    pub(crate) async fn cache_bound_header(&self, height: Height, created_at_ms: u64) -> Result<(), ClientError> {
+        let window = self.get_window()?;
+        let (cached_height, _) = self.find_cached_bound(window, created_at_ms.saturating_sub(CLOCK_SKEW_MS));
+        if height <= cached_height || height > window.height || !window.covers_height(height) {
+            return Ok(());
+        }
+        let attempt = |node| async move { self.fetch_header(&node, height).await };
+        let request = Box::pin(self.run_unless_pruned(RequestKind::Read, attempt));
+        match tokio::time::timeout(self.get_step_timeout() / 4, request).await {
+            Ok(Err(error)) if error.is_fatal() => Err(error),
+            _ => Ok(()),
+        }
+    }
+
     /// The last cached height whose block time is at most `time_ms`, and whether it makes a search unnecessary.
     fn find_cached_bound(&self, window: PaymentWindow, time_ms: u64) -> (Height, bool) {
         let chain = self.state.chain.lock();

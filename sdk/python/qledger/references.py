@@ -39,6 +39,9 @@ class ReferenceChecker:
         yield from self.window.refresh_head(is_forced=reads_head)
         # Fails under rule version 1.
         self.window.get_max_lifetime()
+        # Only a group has `min_unused_through`, and its legs share one creation time.
+        if min_unused_through and (created_at_ms := orders[0].created_at_ms) is not None:
+            yield from self.window.cache_bound_header(min_unused_through, created_at_ms)
         heights = yield from self._list_heights(orders)
         lifetimes = {
             height: self.window.select_lifetime(height) if (height or 0) >= min_unused_through else None

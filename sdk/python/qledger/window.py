@@ -3,11 +3,12 @@
 import time
 from bisect import bisect_right, insort
 from collections.abc import Iterable
+from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
 
 from .chain import VerifiedHeader
-from .coalescing import Coalescer, Steps, Waiter
+from .coalescing import OWN_THREAD, Coalescer, Steps, Waiter
 from .errors import ApiError, UnavailableError, VerificationError
 from .hedging import DOWNLOAD, READ
 from .schema import HeightView
@@ -95,6 +96,18 @@ class PaymentWindow:
             for created_at_ms in read.creation_times_ms:
                 heights[created_at_ms] = self._find_sample(created_at_ms - CLOCK_MARGIN_MS)[1]
         return heights
+
+    def cache_bound_header(self, height: int, created_at_ms: int) -> Steps[None]:
+        """Sample the header at `height` if it may give `created_at_ms` a higher bound. A failure keeps the lower one.
+
+        The bound depends on the samples, so another client can derive a higher one from the same time.
+        """
+        sampled_height = self._find_sample(created_at_ms - CLOCK_MARGIN_MS)[1]
+        if sampled_height < height <= self._chain.head.height and self.select_lifetime(height):
+            yield OWN_THREAD
+            attempt = partial(self._session.headers.fetch_header, height=height)
+            with suppress(ApiError, UnavailableError):
+                self._insert_sample(self._session.run_call(READ, attempt, max_timeout_s=self._session.timeout_s / 4))
 
     def _find_sample(self, time_ms: int) -> tuple[int, int]:
         index = bisect_right(samples := self._samples, (time_ms, 1 << 64))
