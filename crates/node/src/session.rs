@@ -365,7 +365,10 @@ impl ReplicaSession {
         // The first executor is the primary, and the first vote needs no other. Both would import at half the speed.
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         let first_worker = self.workers.iter().find(|(id, _)| id.generation == 1).map(|(_, worker)| worker);
-        match Worker::start(options, first_worker.filter(|_| core_count < 2 * self.node.config.threads.executor)) {
+        // A standing swap needs a cross-check even if the primary hangs in its import (SW2).
+        let config = &self.node.config;
+        let is_sequential = core_count < 2 * config.threads.executor && config.replica.standing_swap.is_none();
+        match Worker::start(options, first_worker.filter(|_| is_sequential)) {
             Ok(worker) => drop(self.workers.insert(executor, worker)),
             Err(error) => {
                 let reason = format!("cannot start the executor's thread: {error}");

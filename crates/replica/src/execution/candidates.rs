@@ -76,7 +76,7 @@ impl Execution {
     /// Does nothing until the block's cut is resolved.
     pub fn execute_block(&mut self, context: &Context, outbox: &mut Outbox, block_hash: &Hash) {
         let Some(request) = self.candidates.get_request(block_hash) else { return };
-        self.executors.request_execution(request, outbox);
+        self.executors.request_execution(request, self.get_restorable_primary(), outbox);
         if let Some(execution) = self.executors.find_primary_execution(block_hash) {
             outbox.timers.set_timer(
                 Timer::CrossCheckWait,

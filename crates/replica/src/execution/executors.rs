@@ -375,10 +375,16 @@ impl Executors {
     }
 
     /// Asks every running executor for its result of this block, unless it has one or was asked last.
-    pub fn request_execution(&mut self, request: &Arc<ExecutionRequest>, outbox: &mut Outbox) {
+    /// `old_primary` gets the same request as the primary.
+    pub fn request_execution(
+        &mut self,
+        request: &Arc<ExecutionRequest>,
+        old_primary: Option<ImplementationId>,
+        outbox: &mut Outbox,
+    ) {
         for process in self.processes.values_mut().filter(|process| process.is_running()) {
-            let with_outputs =
-                Some(process.id.implementation) == self.primary || process.compared_block == Some(request.block_hash);
+            let with_outputs = [self.primary, old_primary].contains(&Some(process.id.implementation))
+                || process.compared_block == Some(request.block_hash);
             let execution = process.find_execution(&request.block_hash);
             let is_answered = execution.is_some_and(|execution| execution.outputs.is_some() || !with_outputs);
             if !is_answered && process.requested != Some(request.block_hash) {

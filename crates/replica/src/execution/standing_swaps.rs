@@ -72,6 +72,13 @@ impl Execution {
         self.get_own_declaration(context).or(self.standing.active.as_ref())
     }
 
+    /// The old primary, while its result can end the standing swap. It must execute with outputs, because a result
+    /// without them does not show that it works as the primary.
+    pub(super) fn get_restorable_primary(&self) -> Option<ImplementationId> {
+        let registered = self.standing.registered;
+        (self.standing.active.is_some() && !self.executors.was_contradicted(registered)).then_some(registered)
+    }
+
     /// Call this for each new membership: the operator key or the registered implementation may have changed.
     pub fn verify_standing_declarations(&mut self, context: &Context, outbox: &mut Outbox) {
         let Some(settings) = &context.settings.standing_swap else { return };

@@ -1,0 +1,22 @@
+# Bug 1026: a correct implementation is recorded as contradicted
+
+Found by a model tester. 04284e4 has it too. Partly fixed.
+
+**How it showed.** `flat` was faulty, `sharded` and `paged` restarted during the halt, and `flat` was patched. `/v1/halt` then listed `tree` as contradicted, and `swap --to tree` was refused.
+
+**Cause.** During the restart, `tree` alone opposed `flat`. The node blames each side of a failed round that has no implementation in the certificate, and that certificate omitted `tree`.
+
+**Fix.** The failed rounds do not count against an implementation that agreed with a result with Q2 in a disputed round of the height, and opposed no such result.
+Not tried: to use only rounds in which a result has Q2. The node would then forget a faulty implementation that its validators left while another one was down.
+
+**Test.** `test_bug_1026_correct_implementation_is_not_contradicted[True]` failed without the fix.
+
+**Cost** (counted). One flag per implementation during a dispute.
+
+## Open
+
+- If no result had Q2 in any disputed round that the node saw, the correct implementation is still blamed. Votes do not identify a build, so a patched `flat` looks like one that was always right.
+  The test's case `[False]` is an expected failure.
+- If some validators swap and the others install a patch, the latter can list their patched build (1 run by the tester, no test).
+
+`swap --allow-contradicted` overrides the refusal.

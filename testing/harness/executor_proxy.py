@@ -1,0 +1,40 @@
+"""Usage: executor_proxy.py EXECUTOR FAULT_PATH. Forwards each frame, with the fault that FAULT_PATH names."""
+
+import struct
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+FRAME_HEADER = struct.Struct("<BQ")
+IMPORT_TYPE, EXECUTE_TYPES = 2, (8, 9)
+RESULT_BYTES = 96
+EXECUTION_DELAY_S = 0.1
+
+
+def forward_frames(program: str, fault_path: Path) -> None:
+    child = subprocess.Popen([program], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    assert child.stdin
+    assert child.stdout
+    while header := sys.stdin.buffer.read(FRAME_HEADER.size):
+        frame_type, length = FRAME_HEADER.unpack(header)
+        payload, fault = sys.stdin.buffer.read(length), fault_path.read_text()
+        if (frame_type, fault) == (IMPORT_TYPE, "hung_import"):
+            sys.stdin.buffer.read()
+            return
+        if frame_type in EXECUTE_TYPES and fault == "slow_execution":
+            time.sleep(EXECUTION_DELAY_S)
+        child.stdin.write(header + payload)
+        child.stdin.flush()
+        header = child.stdout.read(FRAME_HEADER.size)
+        reply = bytearray(child.stdout.read(FRAME_HEADER.unpack(header)[1]))
+        if frame_type in EXECUTE_TYPES and (
+            fault == "wrong_root" or (fault == "wrong_root_with_outputs" and len(reply) > RESULT_BYTES)
+        ):
+            reply[0] ^= 1
+        sys.stdout.buffer.write(header + reply)
+        sys.stdout.buffer.flush()
+
+
+if __name__ == "__main__":
+    forward_frames(sys.argv[1], Path(sys.argv[2]))
