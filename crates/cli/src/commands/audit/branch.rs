@@ -1,7 +1,8 @@
 //! Selects the network's branch in a store that has two. The audit still confirms its last block.
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use qledger_archive::{ArchiveListing, Branch};
+use qledger_client::ClientError;
 use qledger_storage::SEGMENT_HEIGHTS;
 use qledger_types::{Genesis, Height};
 
@@ -20,10 +21,21 @@ pub fn select_branch(
     last_height: Height,
 ) -> Result<Option<(Height, Branch)>> {
     let Source::Store(listing) = source else { return Ok(None) };
-    let mut found = run_async(find_network_branch(arguments, genesis, listing, last_height))?;
+    let (mut found, header_error) = match run_async(find_network_branch(arguments, genesis, listing, last_height)) {
+        Ok(found) => (found, None),
+        Err(error) => (None, Some(error.downcast::<ClientError>()?)),
+    };
     let mut witness = "the listed nodes'";
     if found.is_none() {
         (found, witness) = (find_shorter_trusted_branch(arguments, listing)?, "the trusted header's");
+    }
+    if let (None, Some(error)) = (&found, header_error)
+        && let Some(height) = find_undecided_height(arguments, listing, last_height)?
+    {
+        bail!(
+            "the store has two histories at height {height}, and the listed nodes select neither ({error}); \
+             list a node that serves the archived heights, or give a --trusted-header of the last height to audit"
+        );
     }
     let Some((height, branch)) = found else { return Ok(None) };
     if !listing.has_conflict(height)? {
@@ -37,7 +49,8 @@ pub fn select_branch(
     Ok(Some((height.min(last_height), branch)))
 }
 
-/// The last block, at most `last_height`, that ends a segment and is the listed nodes'. `None` also if they do not serve it.
+/// The last block, at most `last_height`, that ends a segment and is the listed nodes'. `None` also if no node answers.
+/// Fails with a `ClientError` if they answer, but do not serve a header.
 async fn find_network_branch(
     arguments: &Arguments,
     genesis: &Genesis,
@@ -51,10 +64,30 @@ async fn find_network_branch(
     // A binary search would take a missing or damaged pack for the end of the branch.
     let heights = (1..=segment_count).rev().map(|segment| segment.saturating_mul(SEGMENT_HEIGHTS).min(last_height));
     for height in heights.filter(|height| *height <= latest.height) {
-        // The nodes are down, or have pruned this height and every lower one.
-        let Ok(header) = client.get_header(height).await else { break };
+        let header = client.get_header(height).await?;
         if let Some(branch) = listing.find_branch(height, header.block_hash)? {
             return Ok(Some((height, branch)));
+        }
+    }
+    Ok(None)
+}
+
+/// A requested height at which the store has two blocks, unless the trusted header is at a stored height above the fork.
+fn find_undecided_height(
+    arguments: &Arguments,
+    listing: &mut ArchiveListing,
+    last_height: Height,
+) -> Result<Option<Height>> {
+    let stored_height = listing.find_last_height()?.unwrap_or(0);
+    let trusted = arguments.network.trusted_header.filter(|trusted| (1..=stored_height).contains(&trusted.height));
+    let last_height = last_height.min(stored_height);
+    for segment in arguments.from_height.div_ceil(SEGMENT_HEIGHTS)..=last_height.div_ceil(SEGMENT_HEIGHTS) {
+        let height = segment.saturating_mul(SEGMENT_HEIGHTS).min(last_height);
+        if listing.has_conflict(height)? {
+            return Ok(match trusted {
+                Some(trusted) if trusted.height >= height || listing.has_conflict(trusted.height)? => None,
+                _ => Some(height),
+            });
         }
     }
     Ok(None)

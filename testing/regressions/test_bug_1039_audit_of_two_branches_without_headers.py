@@ -1,0 +1,83 @@
+"""`audit` must not select one of two branches by its length if the listed nodes answer, but do not serve a header."""
+
+import re
+import shutil
+
+import pytest
+
+from cluster import Cluster
+from cluster_operations import build_archive_settings
+from polling import wait_for_value
+from proxies import start_http_proxy
+from regression import check_regression, mark_known_bug
+
+pytestmark = pytest.mark.extended("takes about two minutes")
+FULL_INDEX, PRUNING_INDEX = 2, 3
+EXPECTED_ERROR = "the listed nodes select neither"
+
+
+@pytest.fixture(scope="module", name="cluster")
+def start_restored_cluster():
+    """The store `audited` has the abandoned branch up to height 320, and the kept one up to 192."""
+    with Cluster("--max-lifetime-ms=5000", interval_ms=50) as cluster:
+        store, audited = cluster.directory / "store", cluster.directory / "audited"
+
+        def copy_segments(last_height):
+            wait_for_value(lambda: cluster.get_metric(0, "archive_uploaded_height") >= last_height)
+            for height in range(1, last_height, 64):
+                (directory,) = store.glob(f"*/v1/blocks/*/{height:012}")
+                # An unfinished upload has `#` in its name.
+                ignore = shutil.ignore_patterns("*#*")
+                shutil.copytree(directory, audited / directory.relative_to(store), ignore=ignore, dirs_exist_ok=True)
+
+        cluster.configure_nodes({"storage.checkpoint_interval": 4})
+        cluster.configure_nodes(build_archive_settings(store, None), 0)
+        cluster.configure_nodes({"storage.retain_heights": 192}, PRUNING_INDEX)
+        cluster.start_network()
+        cluster.wait_for_height(10, *cluster.indexes)
+        cluster.stop_processes(*cluster.indexes)
+        for index in cluster.indexes:
+            cluster.copy_data_directory(index, cluster.directory / f"backup-{index}")
+        cluster.start_network()
+        copy_segments(320)
+        cluster.configure_nodes({"replica.resolved_fork_height": cluster.get_height(0) + 20})
+        cluster.stop_processes(*cluster.indexes)
+        for index in cluster.indexes:
+            shutil.rmtree(cluster.get_data_directory(index))
+            shutil.copytree(cluster.directory / f"backup-{index}", cluster.get_data_directory(index))
+        cluster.start_network()
+        copy_segments(192)
+        cluster.wait_for_pruning(320, PRUNING_INDEX)
+        assert "heights 1 to 192," in cluster.run_command("audit audited --wait=0", nodes=(FULL_INDEX,))
+        yield cluster
+
+
+@pytest.mark.parametrize("height", [320, 256, 192])
+def test_bug_1038_header_timeout_records_no_conflict(cluster, height):
+    url = start_http_proxy(
+        cluster, lambda path, _, forward: None if re.search(rf"/{height}\b", path) else forward(FULL_INDEX)
+    )
+    result = cluster.try_command("audit audited --wait=0", nodes=(url,), machine=f"timeout-{height}")
+    assert result.returncode == 1 and EXPECTED_ERROR in result.stderr, result
+    cluster.run_command("transfer --from=1 --to=2 --amount=1", machine=f"timeout-{height}")
+
+
+def test_bug_1039_pruned_nodes_require_a_trusted_header_in_one_branch(cluster):
+    def run_audit(options):
+        return cluster.try_command(f"audit audited --wait=0 {options}", nodes=(PRUNING_INDEX,), machine="pruned")
+
+    def format_trusted_option(height):
+        return f"--trusted-header={height}:{cluster.wait_for_json(FULL_INDEX, f'/v1/blocks/{height}')['hash']}"
+
+    for options in ("", format_trusted_option(5), format_trusted_option(cluster.get_height(PRUNING_INDEX))):
+        result = run_audit(options)
+        assert result.returncode == 1 and EXPECTED_ERROR in result.stderr, result
+    assert "The audit passed: heights 1 to 192," in run_audit(format_trusted_option(192)).stdout
+    assert "The audit passed: heights 1 to 5," in run_audit("--to-height=5").stdout
+
+
+@mark_known_bug(1039)
+def test_bug_1039_heights_with_only_the_abandoned_branch_do_not_pass(cluster):
+    result = cluster.try_command("audit audited --wait=0 --from-height=200", nodes=(PRUNING_INDEX,), machine="range")
+    with check_regression():
+        assert result.returncode == 1, result
