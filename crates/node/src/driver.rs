@@ -1,12 +1,12 @@
 //! The replica thread. It outlives each replica, so that it can pass the connected peers and the intake to the next one.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anyhow::Result;
 use crossbeam_channel::{Receiver, Select};
 use qledger_replica::Event;
-use qledger_types::PublicKey;
+use qledger_types::{Message, PeerStatus, PublicKey};
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::inbox::{InboxReceivers, Input};
@@ -25,6 +25,8 @@ struct Driver {
     local_events: Receiver<Event>,
     session: Option<ReplicaSession>,
     connected_peers: BTreeSet<PublicKey>,
+    /// The latest `Status` of each of `connected_peers`.
+    peer_statuses: BTreeMap<PublicKey, PeerStatus>,
     /// Accepted transactions that wait for the next replica. The permits keep them within the inbox's limit.
     held_intake: Vec<(Event, Option<OwnedSemaphorePermit>)>,
     consecutive_control_count: u32,
@@ -39,6 +41,7 @@ pub fn run_driver(node: Arc<Node>, receivers: InboxReceivers) {
         local_events,
         session: None,
         connected_peers,
+        peer_statuses: BTreeMap::new(),
         held_intake: Vec::new(),
         consecutive_control_count: 0,
     };
@@ -88,6 +91,11 @@ impl Driver {
         let (mut messages, mut permits, mut next_input) = (Vec::new(), Vec::new(), Some(first_input));
         let is_message = |input: &mut Input| matches!(input, Input::Event(event, _) if event.is_peer_message());
         while let Some(Input::Event(event, permit)) = next_input.take_if(is_message) {
+            if let Event::Message { peer, message: Message::Status(status) } = &event
+                && self.connected_peers.contains(peer)
+            {
+                self.peer_statuses.insert(*peer, *status);
+            }
             messages.push(event);
             permits.push(permit);
             next_input = if messages.len() < MAX_MESSAGES_PER_STEP { self.take_input() } else { None };
@@ -102,7 +110,10 @@ impl Driver {
     fn process_input(&mut self, input: Input) -> Result<()> {
         match &input {
             Input::Event(Event::PeerConnected(peer), _) => _ = self.connected_peers.insert(*peer),
-            Input::Event(Event::PeerDisconnected(peer), _) => _ = self.connected_peers.remove(peer),
+            Input::Event(Event::PeerDisconnected(peer), _) => {
+                self.connected_peers.remove(peer);
+                self.peer_statuses.remove(peer);
+            }
             _ => {}
         }
         match (input, &mut self.session) {
@@ -125,6 +136,12 @@ impl Driver {
                     self.session.insert(ReplicaSession::start(self.node.clone(), ledger, sender, sync_commands)?);
                 crate::dispute_file::restore_disputes(&self.node, &membership, &mut session.replica);
                 self.connected_peers.iter().try_for_each(|peer| session.process_event(Event::PeerConnected(*peer)))?;
+                // N20: an unserved key receives no `ResendRequest`.
+                for (&peer, &status) in &self.peer_statuses {
+                    if !self.node.network.get_role(&peer).is_served() {
+                        session.process_event(Event::Message { peer, message: Message::Status(status) })?;
+                    }
+                }
                 self.held_intake.drain(..).try_for_each(|(event, _permit)| session.process_event(event))
             }
             (Input::StopReplica(acknowledgement), _) => {
