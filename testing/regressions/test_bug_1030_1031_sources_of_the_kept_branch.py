@@ -1,0 +1,113 @@
+"""After the fork procedure, emptied validators must sync the whole kept branch before they sign (F7, F8)."""
+
+import shutil
+
+import pytest
+
+from cluster import Cluster
+from cluster_operations import add_observer, rotate_validator_key
+from polling import poll_until, wait_for_value
+from regression import check_regression, mark_known_bug
+
+HOLDER = 4
+PRUNING_SETTINGS = {"storage.checkpoint_interval": 4, "storage.retain_heights": 64}
+
+
+def keep_branch(cluster: Cluster, holder: int, has_trusted_header: bool = True) -> int:
+    """Run the runbook's steps 1 to 4 without the start. Only `holder` keeps its data. Return the kept height."""
+    emptied_indexes = [index for index in cluster.indexes if index != holder]
+    cluster.stop_processes(*emptied_indexes)
+    status = cluster.wait_for_json(holder, "/v1/status")
+    cluster.stop_processes(holder)
+    settings = {"replica.resolved_fork_height": status["height"] + 10}
+    if has_trusted_header:
+        settings["trusted_header"] = f"{status['height']}:{status['block_hash']}"
+    cluster.configure_nodes(settings, holder, *emptied_indexes)
+    for index in emptied_indexes:
+        shutil.rmtree(cluster.get_data_directory(index))
+    return int(status["height"])
+
+
+def add_holder_as_validator(cluster: Cluster) -> None:
+    cluster.run_command("key generate joiner-operator.key")
+    cluster.run_command(
+        "genesis entry --name=joiner --operator=joiner --operator-key=joiner-operator.key --output=entry.json",
+        f"--network-name={cluster.genesis['network_name']}",
+        f"--validator-key=nodes/{HOLDER}/validator.key",
+        f"--address={cluster.mesh_addresses[HOLDER]}",
+        "--stake=100",
+        "--implementation=paged",
+    )
+    cluster.record_change("membership propose add entry.json")
+
+
+@pytest.mark.parametrize("has_trusted_header", [True, pytest.param(False, marks=mark_known_bug(1030))])
+def test_bug_1030_validators_do_not_extend_a_prefix_of_the_kept_branch(has_trusted_header):
+    with Cluster(interval_ms=100) as cluster:
+        add_observer(cluster, HOLDER)
+        cluster.start_nodes(HOLDER)
+        cluster.start_network()
+        cluster.wait_for_height(5, HOLDER)
+        cluster.stop_processes(0)
+        cluster.copy_data_directory(0, cluster.directory / "prefix")
+        cluster.start_nodes(0)
+        cluster.wait_until_voting(0)
+        wait_for_value(lambda: cluster.get_status(HOLDER, "state") == "live")
+        add_holder_as_validator(cluster)
+        cluster.run_command("transfer --from=1 --to=9 --amount=100")
+        expected_balance = cluster.get_balance(9)
+        cluster.wait_for_height(cluster.get_height(0) + 3, HOLDER)
+        kept_height = keep_branch(cluster, HOLDER, has_trusted_header)
+
+        # The state after a crash of HOLDER during the sync: validator 0 has only blocks from before the join.
+        shutil.copytree(cluster.directory / "prefix", cluster.get_data_directory(0))
+        cluster.start_nodes(*cluster.indexes)
+        poll_until(lambda: cluster.get_height(0) > kept_height, 15)
+        cluster.start_nodes(HOLDER)
+        cluster.wait_for_height(kept_height + 15, *cluster.indexes)
+        balance = cluster.get_balance(9)
+        with check_regression():
+            assert balance == expected_balance
+        cluster.wait_for_height(kept_height + 15, HOLDER)
+
+
+@pytest.mark.parametrize("is_pruned", [False, True])
+def test_bug_1030_rotated_validator_supplies_the_branch_of_the_trusted_header(is_pruned):
+    with Cluster(interval_ms=50) as cluster:
+        if is_pruned:
+            cluster.configure_nodes(PRUNING_SETTINGS)
+        cluster.start_network()
+        rotate_validator_key(cluster, 3)
+        if is_pruned:
+            cluster.wait_for_pruning(1, 3)
+        kept_height = keep_branch(cluster, 3)
+        cluster.start_nodes(*cluster.indexes)
+        assert poll_until(lambda: min(map(cluster.get_height, cluster.indexes)) > kept_height + 15, 60)
+
+
+@mark_known_bug(1031)
+def test_bug_1031_pruned_observer_supplies_the_branch_of_the_trusted_header():
+    with Cluster(interval_ms=50) as cluster:
+        add_observer(cluster, HOLDER)
+        cluster.configure_nodes(PRUNING_SETTINGS, HOLDER)
+        cluster.start_nodes(HOLDER)
+        cluster.start_network()
+        cluster.wait_for_height(5, HOLDER)
+        cluster.wait_for_pruning(1, HOLDER)
+        kept_height = keep_branch(cluster, HOLDER)
+        cluster.start_nodes(HOLDER, *cluster.indexes)
+
+        def have_validators_synced() -> bool:
+            return all(cluster.get_height(index) >= kept_height for index in cluster.indexes)
+
+        has_synced = poll_until(have_validators_synced, 20)
+        # The runbook's workaround must succeed.
+        for fork_height in () if has_synced else (None, kept_height + 10):
+            cluster.stop_processes(*cluster.indexes)
+            cluster.configure_nodes({"replica.resolved_fork_height": fork_height})
+            cluster.start_nodes(*cluster.indexes)
+            wait_for_value(have_validators_synced)
+            cluster.wait_until_voting(*cluster.indexes)
+        cluster.wait_for_height(kept_height + 15, HOLDER, *cluster.indexes)
+        with check_regression():
+            assert has_synced
