@@ -18,10 +18,12 @@ from qledger.devnet import Devnet
 
 
 def is_running(process_id: int) -> bool:
+    """A process holds its locks and ports until its last thread has exited, and then only a zombie remains."""
     try:
-        return any(any(task.glob("fd/*")) for task in Path(f"/proc/{process_id}/task").iterdir())
-    except OSError:
+        status = Path(f"/proc/{process_id}/status").read_text()
+    except (FileNotFoundError, ProcessLookupError):
         return False
+    return not ("State:\tZ" in status and "Threads:\t1\n" in status)
 
 
 def is_ready(url: str) -> bool:
