@@ -17,6 +17,8 @@ Not tried: to use only rounds in which a result has Q2. The node would then forg
 
 - If no result had Q2 in any disputed round that the node saw, the correct implementation is still blamed. Votes do not identify a build, so a patched `flat` looks like one that was always right.
   The test's case `[False]` is an expected failure.
-- If some validators swap and the others install a patch, the latter can list their patched build (1 run by the tester, no test).
+- If some validators swap and the others install a patch, the latter can list their patched build. By the code, a patch leaves the replaced build's failed rounds on record,
+  and the certificate has too little of that implementation's stake for it to agree. `test_bug_1026_patched_build_is_not_contradicted_after_another_validator_swaps` is an expected failure.
+  It failed in 8 of 8 runs, and passed in one control run in which all four `flat` validators installed the patch.
 
 `swap --allow-contradicted` overrides the refusal.

@@ -16,3 +16,9 @@ for a block whose batches no peer has. A retry in the libraries has the same def
 
 **Cost** (counted, not measured). One more check of the stored heights in each such request. If a recent block's batches cannot be fetched,
 the error or the answer from the archive store comes 2 s later.
+
+## Open
+
+A batch fetch of over `min_height_timeout_ms` still gives 410 `history_unavailable`, although the same request succeeds later.
+`test_bug_1029_slow_batch_fetch_gives_no_permanent_error` is an expected failure. It delays an observer's requests by 0.4 s, and pauses the validators once the observer has the block.
+It failed in 16 of 16 runs, and passed in one control run without the pause.

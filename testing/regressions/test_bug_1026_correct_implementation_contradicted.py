@@ -9,6 +9,7 @@ from executor_faults import ExecutorFaultCluster
 from polling import wait_for_value
 from regression import check_regression, mark_known_bug
 
+FLAT_ID = 0
 TREE_ID = 3
 
 
@@ -48,3 +49,29 @@ def test_bug_1026_correct_implementation_is_not_contradicted(has_q2_round: bool)
         cluster.wait_for_blocks(3, 10)
         with check_regression():
             assert TREE_ID not in cluster.wait_for_json(0, "/v1/halt")["contradicted_implementations"]
+
+
+@mark_known_bug(1026)
+def test_bug_1026_patched_build_is_not_contradicted_after_another_validator_swaps() -> None:
+    # Validators 0, 1, 5 and 6 run flat, with 15.5% of the stake each. A quorum needs two of them.
+    patched_index, swapped_index = 0, 1
+    with ExecutorFaultCluster(validator_count=7) as cluster:
+
+        def try_swap(index: int, *arguments: object) -> bool:
+            command_line = f"swap --config=nodes/{index}/node.toml --operator-key"
+            return cluster.try_command(command_line, cluster.get_operator_key_path(index), *arguments).returncode == 0
+
+        cluster.install_proxies("flat")
+        # A later fault could hit a block that two flat validators finalize. The other two would then stop voting.
+        cluster.set_fault("flat", "wrong_root")
+        cluster.start_nodes(*cluster.indexes)
+        wait_for_disputed_round(cluster, [[0, 1, 5, 6], [2, 3, 4]])
+        halted_height = cluster.wait_for_json(patched_index, "/v1/status")["height"]
+        wait_for_value(lambda: try_swap(patched_index, "--program", find_program("qledger-executor-flat")))
+        wait_for_value(
+            lambda: try_swap(swapped_index, "--to=tree") or cluster.get_height(patched_index) > halted_height
+        )
+        # Each of these blocks needs the vote of the patched build.
+        cluster.wait_for_height(halted_height + 5, patched_index)
+        with check_regression():
+            assert FLAT_ID not in cluster.wait_for_json(patched_index, "/v1/halt")["contradicted_implementations"]
