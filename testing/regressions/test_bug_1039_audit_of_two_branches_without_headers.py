@@ -2,6 +2,7 @@
 
 import re
 import shutil
+import time
 
 import pytest
 
@@ -81,3 +82,15 @@ def test_bug_1039_heights_with_only_the_abandoned_branch_do_not_pass(cluster):
     result = cluster.try_command("audit audited --wait=0 --from-height=200", nodes=(PRUNING_INDEX,), machine="range")
     with check_regression():
         assert result.returncode == 1, result
+
+
+@mark_known_bug(1045)
+@pytest.mark.parametrize("index", [FULL_INDEX, PRUNING_INDEX])
+def test_bug_1045_initial_outage_does_not_select_the_abandoned_branch(cluster, index):
+    # The first request for the latest header has a timeout of 10 s.
+    recovery_time = time.monotonic() + 12
+    url = start_http_proxy(cluster, lambda _, __, forward: forward(index) if time.monotonic() > recovery_time else None)
+    result = cluster.try_command("audit audited --wait=0", nodes=(url,), machine=f"outage-{index}")
+    with check_regression():
+        assert "CONFLICT" not in result.stderr
+        assert "The audit passed: heights 1 to 320," not in result.stdout
