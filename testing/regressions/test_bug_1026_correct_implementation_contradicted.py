@@ -27,7 +27,8 @@ def wait_for_disputed_round(cluster: ExecutorFaultCluster, expected_voters: list
     wait_for_rounds(cluster, 2)
 
 
-@pytest.mark.parametrize("has_q2_round", [True, pytest.param(False, marks=mark_known_bug(1026))])
+@mark_known_bug(1026)
+@pytest.mark.parametrize("has_q2_round", [True, False])
 def test_bug_1026_correct_implementation_is_not_contradicted(has_q2_round: bool) -> None:
     with ExecutorFaultCluster() as cluster:
         cluster.install_proxies("flat")

@@ -3,7 +3,7 @@
 //! A swap discards the old executor, and a disputed block has a new hash in each round. So the final certificate is
 //! compared with the prevotes of the failed rounds, and not with a local result.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use qledger_quorum::{Evaluation, Voter, evaluate_quorum};
 use qledger_types::{Certificate, ImplementationId, Membership, ValidatorId};
@@ -16,8 +16,6 @@ use crate::{ExecutorState, VoteSummary};
 pub(crate) struct Contradictions {
     /// The sets of implementations that agreed on one of several results in a round of the current height.
     disputing_sets: BTreeSet<BTreeSet<ImplementationId>>,
-    /// In those rounds: `false` if an implementation ever opposed a result with Q2, and `true` if it only agreed.
-    agrees_with_q2: BTreeMap<ImplementationId, bool>,
     contradicted: BTreeSet<ImplementationId>,
 }
 
@@ -29,20 +27,9 @@ impl Contradictions {
     pub fn record_failed_round(&mut self, prevotes: &VoteSummary) {
         let results = prevotes.results.iter().filter(|support| support.result.is_some());
         for support in results.clone() {
-            let mut opposing = results
-                .clone()
-                .filter(|other| other.block_hash == support.block_hash && other.result != support.result)
-                .peekable();
-            if opposing.peek().is_none() {
-                continue;
+            if results.clone().any(|other| other.block_hash == support.block_hash && other.result != support.result) {
+                self.disputing_sets.insert(list_agreeing(&support.evaluation));
             }
-            let (agreeing, has_diversity) = (list_agreeing(&support.evaluation), support.evaluation.has_diversity);
-            if has_diversity || opposing.any(|other| other.evaluation.has_diversity) {
-                for implementation in &agreeing {
-                    *self.agrees_with_q2.entry(*implementation).or_insert(true) &= has_diversity;
-                }
-            }
-            self.disputing_sets.insert(agreeing);
         }
     }
 
@@ -51,10 +38,7 @@ impl Contradictions {
             let voters = certificate.list_votes().map(|vote| Voter::from(&vote.content));
             let agreeing = list_agreeing(&evaluate_quorum(membership, voters));
             let sets = std::mem::take(&mut self.disputing_sets).into_iter();
-            let absent = sets.filter(|set| set.is_disjoint(&agreeing)).flatten();
-            // After a patch, the certificate can omit a correct implementation.
-            let agrees_with_q2 = std::mem::take(&mut self.agrees_with_q2);
-            self.contradicted.extend(absent.filter(|id| agrees_with_q2.get(id) != Some(&true)));
+            self.contradicted.extend(sets.filter(|set| set.is_disjoint(&agreeing)).flatten());
         }
     }
 
