@@ -8,6 +8,6 @@
 
 **Why it is open.** No fix was tried. It must accept the checkpoint only if headers link it to the trusted one, and a header from before the fork must not reopen bug 963.
 
-**Workaround.** The runbook starts the emptied validators without `resolved_fork_height`, and sets it after the sync.
+**Withdrawn workaround.** The runbook of 4504e1c4 started the emptied validators without `resolved_fork_height`, and set it after the sync. That can lose confirmed payments ([bug 1047](1047-fork-workaround-installs-abandoned-branch.md)), which is worse than this halt, so the advice was removed.
 
-**Test.** `test_bug_1031_pruned_observer_supplies_the_branch_of_the_trusted_header` is an expected failure. It also requires that the workaround succeeds.
+**Test.** `test_bug_1031_pruned_observer_supplies_the_branch_of_the_trusted_header` is an expected failure. It also requires that the validators sync without `resolved_fork_height`, which shows that the observer's data is intact. No node in that test has an abandoned branch.

@@ -16,7 +16,7 @@ PRUNING_SETTINGS = {"storage.checkpoint_interval": 4, "storage.retain_heights": 
 def keep_branch(cluster: Cluster, holder: int, has_trusted_header: bool = True) -> int:
     """Run the runbook's steps 1 to 4 without the start. Only `holder` keeps its data. Return the kept height."""
     emptied_indexes = [index for index in cluster.indexes if index != holder]
-    cluster.stop_processes(*emptied_indexes)
+    cluster.stop_processes(*(index for index in emptied_indexes if index in cluster.processes))
     status = cluster.wait_for_json(holder, "/v1/status")
     cluster.stop_processes(holder)
     settings = {"replica.resolved_fork_height": status["height"] + 10}
@@ -101,7 +101,7 @@ def test_bug_1031_pruned_observer_supplies_the_branch_of_the_trusted_header():
             return all(cluster.get_height(index) >= kept_height for index in cluster.indexes)
 
         has_synced = poll_until(have_validators_synced, 20)
-        # The runbook's workaround must succeed.
+        # The sync must succeed without `resolved_fork_height`. With an abandoned branch, this is unsafe (bug 1047).
         for fork_height in () if has_synced else (None, kept_height + 10):
             cluster.stop_processes(*cluster.indexes)
             cluster.configure_nodes({"replica.resolved_fork_height": fork_height})
@@ -111,3 +111,29 @@ def test_bug_1031_pruned_observer_supplies_the_branch_of_the_trusted_header():
         cluster.wait_for_height(kept_height + 15, HOLDER, *cluster.indexes)
         with check_regression():
             assert has_synced
+
+
+@pytest.mark.extended("takes about a minute")
+@mark_known_bug(1048)
+def test_bug_1048_finality_resumes_with_a_pruned_observer_and_a_lagging_validator():
+    with Cluster(interval_ms=50) as cluster:
+        add_observer(cluster, HOLDER)
+        cluster.configure_nodes(PRUNING_SETTINGS, HOLDER, *cluster.indexes)
+        cluster.start_nodes(HOLDER)
+        cluster.start_network()
+        cluster.wait_for_height(5, HOLDER)
+        cluster.wait_for_pruning(1, HOLDER, 3)
+        cluster.stop_processes(3)
+        cluster.copy_data_directory(3, cluster.directory / "prefix")
+        # The lag exceeds `retain_heights`, so HOLDER prunes the head of validator 3.
+        cluster.wait_for_blocks(HOLDER, 250)
+        kept_height = keep_branch(cluster, HOLDER)
+
+        # Validator 3 is on the kept branch, so the runbook's step 4 does not empty its data directory.
+        shutil.copytree(cluster.directory / "prefix", cluster.get_data_directory(3))
+        cluster.start_nodes(HOLDER, *cluster.indexes)
+        cluster.wait_for_height(kept_height, HOLDER)
+        poll_until(lambda: min(map(cluster.get_height, cluster.indexes)) > kept_height + 15, 30)
+        heights = [cluster.get_height(index) for index in cluster.indexes]
+        with check_regression():
+            assert min(heights) > kept_height + 15, f"heights={heights}, kept_height={kept_height}"
