@@ -28,6 +28,8 @@ MAX_RETRY_DELAY_S = 1.0
 DOWNLOAD_BYTES_PER_SECOND = 128 << 10
 # How often a call checks the probes of its open nodes. An answer ends the wait at once.
 TIMER_INTERVAL_S = 0.05
+# A call wakes more often, so the part of an interval above this limit is a pause of the client.
+MAX_WAKE_INTERVAL_S = 0.5
 
 T = TypeVar("T")
 
@@ -102,12 +104,13 @@ class Call(Generic[T]):
         self._answers: dict[str, T] = {}
         self._results: queue.SimpleQueue[tuple[str, tuple[T] | Exception]] = queue.SimpleQueue()
         self._ended = threading.Event()
+        self._wake_time, self._pause_s = time.monotonic(), 0.0
 
     def collect_answers(self) -> dict[str, T]:
         """Return at least one answer, by URL. Raise an error that is not retryable only if every node gives one."""
         self._budget.add_credit(self._kind.transaction_count or 1)
         try:
-            while len(self._answers) < self._expected_count and time.monotonic() < self._get_end_time():
+            while len(self._answers) < self._expected_count and self._record_wake_time() < self._get_end_time():
                 self._start_attempts()
                 try:
                     self._record_result(*self._results.get(timeout=self._compute_wait()))
@@ -121,11 +124,19 @@ class Call(Generic[T]):
             # A short process ends before a probe can time out, so a late read counts as a failed probe.
             if self._kind == READ and time.monotonic() - start_time >= READ.hedge_delay_s:
                 self._nodes.set_available(url, False)
-        if not self._answers:
+        # A pause that consumed the timeout must not let the fastest nodes decide alone (K4).
+        is_incomplete = len(self._answers) < self._expected_count
+        if not self._answers or (is_incomplete and self._pause_s and self._wake_time < self._compute_answer_deadline()):
             reasons = dict.fromkeys(self._start_times, "no result") | self._errors
             details = "; ".join(f"{url}: {reason}" for url, reason in reasons.items())
             raise UnavailableError(f"no verified result before the timeout; {details}")
         return self._answers
+
+    def _record_wake_time(self) -> float:
+        """Add any pause since the previous wake to `_pause_s`, and return the current time."""
+        previous_time, self._wake_time = self._wake_time, time.monotonic()
+        self._pause_s += max(0, self._wake_time - previous_time - MAX_WAKE_INTERVAL_S)
+        return self._wake_time
 
     def _select_estimator(self) -> LatencyEstimator | None:
         """Return None for bulk work, whose duration says nothing about a node's speed."""
@@ -256,12 +267,17 @@ class Call(Generic[T]):
         """Return when the call stops waiting for more answers."""
         if not self._answers or (len(self._answers) == 1 and self._select_node()):
             return self._deadline
+        return min(self._deadline, self._compute_answer_deadline())
+
+    def _compute_answer_deadline(self) -> float:
+        """Return when the wait of K4 for the open requests ends."""
         # The fastest nodes must not decide alone, because they may be the ones that lie.
         available_count = sum(map(self._nodes.is_available, self._start_times))
         is_minority = len(self._answers) < len(self._start_times) or len(self._answers) == available_count
         end_times = (
             start_time
+            + (self._pause_s if is_minority else 0)
             + self._kind.hedge_delay_s * (8 if is_minority else 1 if self._nodes.is_available(url) else 1 / 4)
             for url, start_time in self._start_times.items()
         )
-        return min(self._deadline, max(end_times, default=-math.inf))
+        return max(end_times, default=-math.inf)

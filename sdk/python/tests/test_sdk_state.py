@@ -5,6 +5,7 @@ import json
 import multiprocessing
 import os
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
@@ -15,6 +16,7 @@ from mock_network import SHORT_TIMEOUT_S, HttpResponse, MockChain, Network, Requ
 
 from qledger import ApiError, BlockEnd, ConflictError, Cursor, Settled, StateError, UnavailableError, WrongChainError
 from qledger.files import replace_files_if, try_shared_lock
+from qledger.hedging import Call
 
 
 def append_blocks(chain: MockChain, block_count: int) -> MockChain:
@@ -75,6 +77,32 @@ def test_settlement_by_former_keys_is_not_reported(network: Network, earlier_cou
     client = network.create_client(forged_chain.handle_request, network.honest_handler, network.honest_handler)
     outcome = client.submit_transaction(transaction)
     assert isinstance(outcome, Settled) and outcome.receipt.height == 5
+
+
+@pytest.mark.parametrize(("timeout_s", "expected_height"), [(30, 5), (3.1, None)])
+def test_bug_1050_paused_client_reports_no_settlement_by_former_keys(
+    network: Network, monkeypatch: pytest.MonkeyPatch, timeout_s: float, expected_height: int | None
+) -> None:
+    transaction, forged_chain = network.chain.sign_transfer(), MockChain()
+    forged_chain.append_block([transaction])
+    append_blocks(network.chain, 3).rotate_keys()
+    network.chain.append_block([transaction])
+    has_resumed, record_answer = threading.Event(), Call._record_answer
+
+    def pause_at_first_answer(call: Call[object], url: str, start_time: float) -> None:
+        record_answer(call, url, start_time)
+        if not has_resumed.is_set():
+            time.sleep(3.2)
+            has_resumed.set()
+
+    def answer_after_pause(request: Request) -> object:
+        has_resumed.wait(30)
+        return network.honest_handler(request)
+
+    monkeypatch.setattr(Call, "_record_answer", pause_at_first_answer)
+    handlers = (forged_chain.handle_request, answer_after_pause, answer_after_pause)
+    outcome = network.create_client(*handlers, timeout_s=timeout_s).submit_transaction(transaction)
+    assert (outcome.receipt.height if isinstance(outcome, Settled) else None) == expected_height
 
 
 @pytest.mark.parametrize("earlier_count", [3, 2050])

@@ -1,6 +1,7 @@
 //! A second network that runs on validator keys which the real network has replaced.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use qledger_client::{Client, ClientOptions, StateLocation, TransactionOutcome};
 use qledger_types::testing::{derive_operator_key, derive_rotated_key};
@@ -40,6 +41,48 @@ async fn settlement_on_the_second_network_is_not_reported() {
         let (outcome, ()) = tokio::join!(client.submit_transaction(&transfer), node.finalize_intake(1));
         assert!(matches!(&outcome, TransactionOutcome::Executed(receipt) if receipt.height == 7), "{outcome:?}");
     }
+}
+
+/// Submits a transfer that the second network has settled. The runtime is blocked for 3.2 s during the survey, and the
+/// honest nodes answer directly after that.
+async fn submit_with_paused_survey(timeout: Duration) -> TransactionOutcome {
+    let (node, forged) = (start_rotated_node(3).await, TestNode::new());
+    let transfer = node.sign_transfer(1, 2, 5);
+    forged.finalize_block(&[transfer], Vec::new()).await;
+    let (resume_sender, resume_receiver) = tokio::sync::watch::channel(false);
+    let delay_request = axum::middleware::map_request(move |request: axum::extract::Request| {
+        let mut resume_receiver = resume_receiver.clone();
+        async move {
+            resume_receiver.wait_for(|has_resumed| *has_resumed).await.unwrap();
+            request
+        }
+    });
+    let router = build_proxy(&node.serve_api().await, |_, _| {}).layer(delay_request);
+    let apis = [forged.serve_api().await, serve_router(router.clone()).await, serve_router(router).await];
+    let client = node.build_client(&apis.each_ref(), timeout);
+    let pause_and_finalize = async {
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        std::thread::sleep(Duration::from_millis(3200));
+        resume_sender.send_replace(true);
+        node.finalize_intake(1).await;
+        std::future::pending().await
+    };
+    tokio::select! {
+        outcome = client.submit_transaction(&transfer) => outcome,
+        () = pause_and_finalize => unreachable!(),
+    }
+}
+
+#[tokio::test]
+async fn test_bug_1050_paused_client_waits_for_the_honest_nodes() {
+    let outcome = submit_with_paused_survey(LONG_WAIT).await;
+    assert!(matches!(&outcome, TransactionOutcome::Executed(receipt) if receipt.height == 7), "{outcome:?}");
+}
+
+#[tokio::test]
+async fn test_bug_1050_client_paused_beyond_its_timeout_reports_unknown() {
+    let outcome = submit_with_paused_survey(Duration::from_millis(3100)).await;
+    assert!(matches!(&outcome, TransactionOutcome::Unknown { .. }), "{outcome:?}");
 }
 
 #[tokio::test]

@@ -16,6 +16,8 @@ use crate::{ClientError, RawClient};
 
 pub(super) const MAX_FANOUT: usize = 16;
 const HEDGE_CHECK_INTERVAL: Duration = Duration::from_millis(25);
+/// A call wakes every [`HEDGE_CHECK_INTERVAL`], so the part of an interval above this limit is a pause of the client.
+const MAX_WAKE_INTERVAL: Duration = Duration::from_millis(500);
 /// A download from a node that sends this fast is limited by the link, which a further copy would share.
 const DOWNLOAD_BYTES_PER_SECOND: f64 = (128 << 10) as f64;
 /// How many errors a timeout's message lists.
@@ -64,6 +66,8 @@ struct Call<'a> {
     hedge_count: u32,
     /// When to check next whether the request is late.
     check_time: Instant,
+    /// How long the client was paused, and so could receive no answer.
+    pause_duration: Duration,
     /// Set once a node has rate-limited the request. No copy starts earlier.
     backoff_end: Option<Instant>,
     attempts: Vec<Attempt>,
@@ -141,6 +145,7 @@ impl<'a> Call<'a> {
             target_count,
             hedge_count: 0,
             check_time: Instant::now() + HEDGE_CHECK_INTERVAL,
+            pause_duration: Duration::ZERO,
             pinned_index: None,
             worst_pinned_health: NodeHealth::Healthy,
             backoff_end: None,
@@ -155,6 +160,7 @@ impl<'a> Call<'a> {
     ) -> Result<Vec<(usize, T)>, ClientError> {
         let (node_set, deadline) = (self.node_set, self.start + limit_timeout(self.node_set.options.timeout));
         let (mut requests, mut probes, mut answers) = (FuturesUnordered::new(), FuturesUnordered::new(), Vec::new());
+        let mut last_wake_time = self.start;
         loop {
             let mut wake_time = deadline.min(self.check_time);
             while requests.len() + answers.len() < self.target_count
@@ -191,7 +197,19 @@ impl<'a> Call<'a> {
                 }
                 () = sleep_until(wake_time.min(end_time)) => self.hedge_if_late(requests.len(), answers.len()),
             }
-            if answers.len() >= self.expected_count || Instant::now() >= end_time {
+            let now = Instant::now();
+            let pause_duration = (now - std::mem::replace(&mut last_wake_time, now)).saturating_sub(MAX_WAKE_INTERVAL);
+            self.pause_duration += pause_duration;
+            let is_complete = answers.len() >= self.expected_count;
+            if is_complete || now >= deadline.min(end_time + pause_duration) {
+                // A pause that consumed the timeout must not let the fastest nodes decide alone (K4).
+                if !is_complete
+                    && now >= deadline
+                    && !self.pause_duration.is_zero()
+                    && self.get_end_time(answers.len()).is_some_and(|end_time| end_time > Instant::now())
+                {
+                    return Err(self.build_timeout());
+                }
                 self.mark_silent_nodes();
                 return if answers.is_empty() { Err(self.build_timeout()) } else { Ok(answers) };
             }
@@ -238,7 +256,7 @@ impl<'a> Call<'a> {
         let delay = self.get_answer_timeout();
         let get_delay = |attempt: &Attempt| match (is_minority, self.node_set.is_available(attempt.node_index)) {
             // The fastest nodes must not decide alone, because they may be the ones that lie.
-            (true, _) => delay * 8,
+            (true, _) => delay * 8 + self.pause_duration,
             (false, true) => delay,
             (false, false) => delay / 4,
         };
