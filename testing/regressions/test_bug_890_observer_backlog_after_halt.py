@@ -45,6 +45,7 @@ def test_bug_890_transfers_that_an_observer_accepted_settle_after_a_halt():
 
 
 def submit_transfer(cluster, index, transaction):
+    """Sign `transaction` at the height of node `index`: without peers, it cannot reach a higher `unused_through`."""
     assert [result.outcome for result in submit_transactions(cluster, index, [transaction])] == ["pending"]
 
 
@@ -55,7 +56,7 @@ def test_bug_890_observer_repeats_a_forward_that_a_paused_validator_never_read()
         cluster.start_nodes(OBSERVER)
         cluster.start_network()
         wait_for_value(lambda: cluster.is_ready(OBSERVER))
-        transaction = create_genesis_sender(cluster, ACCOUNT).sign_transaction(cluster.get_height())
+        transaction = create_genesis_sender(cluster, ACCOUNT).sign_transaction(cluster.get_height(OBSERVER))
         expected_balance = cluster.get_balance(ACCOUNT) - 1
         cluster.signal_processes(signal.SIGSTOP, *cluster.indexes)
         submit_transfer(cluster, OBSERVER, transaction)
@@ -71,7 +72,7 @@ def test_bug_890_intake_of_an_isolated_validator_survives_its_state_sync():
         cluster.configure_nodes({"storage.retain_heights": 64}, 0, 1, 2)
         cluster.start_network()
         sender = create_genesis_sender(cluster, ACCOUNT)
-        transaction = sender.sign_transaction(cluster.get_height(), lifetime=10_000)
+        transaction = sender.sign_transaction(cluster.get_height(3), lifetime=10_000)
         expected_balance = cluster.get_balance(ACCOUNT) - 1
         cluster.stop_processes(0, 1, 2)
         submit_transfer(cluster, 3, transaction)
