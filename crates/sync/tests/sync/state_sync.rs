@@ -123,10 +123,19 @@ async fn one_honest_peer_among_byzantine_peers_and_stalling_peers_suffices() {
     assert!(fault.peer == build_peer_key(0) && fault.reason.contains("stalled"), "{fault:?}");
 }
 
-#[tokio::test]
-async fn stalling_holder_of_the_newest_checkpoint_is_replaced_after_its_timeout() {
+/// Peer 0 offers its newest `offer_count` checkpoints of heights 8 and 4, and answers no chunk request.
+/// Checks that the sync moves to height 4 of peer 1 and names only peer 0. Returns the reason of that fault.
+async fn replace_stalling_holder(offer_count: usize) -> String {
     let chain = TestChain::new(8);
-    let transport = MockTransport::new([corrupt_chunks(&chain.open_server(8).await, |_| None)]);
+    let stalling = build_lying_responder(&chain.open_server(8).await, move |request, payload| match request {
+        Request::Offers { .. } => {
+            let offers: Vec<Offer> = borsh::from_slice(&payload).unwrap();
+            Some(encode(&offers.into_iter().take(offer_count).collect::<Vec<_>>()))
+        }
+        Request::Chunk { .. } => None,
+        _ => Some(payload),
+    });
+    let transport = MockTransport::new([stalling]);
     let lagging = build_honest_responder(&chain.open_server(5).await);
     let mut options = chain.build_sync_options(None);
     (options.settings.request_timeout_ms, options.settings.suspension_ms) = (2000, 3_600_000);
@@ -134,7 +143,27 @@ async fn stalling_holder_of_the_newest_checkpoint_is_replaced_after_its_timeout(
     wait_until(|| transport.count_chunk_requests() > 0).await;
     transport.connect_peer(1, lagging);
     chain.install_synced(sync.wait_for_result().await, 4);
-    assert!(sync.get_progress().faults[0].reason.contains("no response within 2000 ms"));
+    let faults = sync.get_progress().faults;
+    assert!(matches!(&faults[..], [fault] if fault.peer == build_peer_key(0)), "{faults:?}");
+    faults[0].reason.clone()
+}
+
+/// Each height has one source, so the rule for slow downloads (Y7) cannot apply.
+#[tokio::test]
+async fn stalling_holder_of_the_newest_checkpoint_is_replaced_after_its_timeout() {
+    let reason = replace_stalling_holder(1).await;
+    assert!(reason.contains("no response within 2000 ms"), "{reason}");
+}
+
+/// Height 4 has two sources, so two rules of Y7 apply: the download is slow 2000 ms after its start, and the chunk
+/// request times out 2000 ms after it was sent. Scheduling determines which one names the peer.
+#[tokio::test]
+async fn stalling_holder_of_both_checkpoints_is_replaced_after_its_timeout() {
+    let reason = replace_stalling_holder(2).await;
+    match reason.strip_prefix("it is slow: 0 chunks of height 8 took ") {
+        Some(duration) => assert!(duration.trim_end_matches(" ms").parse::<u64>().unwrap() > 2000, "{reason}"),
+        None => assert!(reason.contains("no response within 2000 ms"), "{reason}"),
+    }
 }
 
 /// Syncs on a paused clock. The first `slow_peer_count` peers answer chunk requests just within the timeout.
