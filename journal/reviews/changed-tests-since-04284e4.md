@@ -306,3 +306,13 @@ Each verdict is by a different model tester, who did not write the change.
   It failed at the final assertion in 3 of 3 runs before the fix, and passed in 3 of 3 with it. It never kills the signer, so only the new protocol test checks the second store (read, not run)
 - `test_bug_1023_*`, 8cded689, by the model tester of that fix | lost its mark, has nine fault cases instead of one, and requires the exact height | at least as strict: it keeps the set-up, the control and the old case.
   It fails at the old case before the fix, and passed in 3 of 3 runs with it. The old test, run with `--runxfail`, also fails before the fix and passes with it
+
+## After 323dc29f, up to 0a010139
+
+Verdicts are from reading, by a model that wrote none of these changes, unless another reviewer is named.
+
+- `stalling_holder_of_the_newest_*` | two rules of Y7 raced to name the peer, so one test now isolates the timeout, and another keeps the set-up and accepts either reason after 2000 ms | as strict, and both now require exactly one fault
+- `test_bug_890_observer_repeats_*`, `test_bug_890_intake_*` | sign at the height of the node that receives the transfer | as strict: the faults, timeouts and assertions are the same. Their author saw both fail on 04284e4
+- `test_bug_1026_*[True]` | an expected failure again | justified by the revert (bug 1049), and it has a known issue
+- `keep_branch`, `proxy_node.py` | stops only running nodes; shares one TLS context | as strict
+- `is_running` in `api_node.py`, reviewed by the model tester of bug 1035's fix | waits for the last thread | stricter: a port or lock was still held after 6 of 30 kills before, and after none of 30 with it
