@@ -16,4 +16,4 @@ After a crash of the first successor, a restart of the second one lost 126,976 a
 **Cost.** Bug 998 is open again.
 
 **Not isolated.** An owner that ran through its rotation, and then restarted with the new key, did not replace the lost transfers within 25 s.
-The tester suspects the same omission in `BatchLog::open`, which the revert does not change.
+The tester suspects the same omission in `BatchLog::open`, which the revert does not change. [Bug 1055](1055-owner-stores-rotation-and-loses-batches.md) isolates it.
