@@ -100,7 +100,9 @@ impl NodeHandle for Node {
     }
 
     fn send_intake(&self, transactions: Records<Transaction>) -> bool {
-        self.status.read().is_some() && self.inbox.send_intake(transactions)
+        // C27: the request may have passed the API's check before the disconnection, and the handover may have ended.
+        let can_send = |status: Arc<ReplicaStatus>| status.validator.is_none() || !self.is_signer_disconnected();
+        self.get_status().is_some_and(can_send) && self.inbox.send_intake(transactions)
     }
 
     fn send_declaration(&self, declaration: Signed<Declaration>) -> BoxFuture<bool> {

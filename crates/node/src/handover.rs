@@ -1,9 +1,10 @@
-//! Sends a stopping node's accepted transactions to its peers before the mesh closes.
+//! Sends a node's accepted transactions to its peers before it stops or leaves the mesh.
 
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use qledger_replica::Event;
-use tokio::sync::oneshot;
+use tokio::sync::{Semaphore, oneshot};
 
 use crate::inbox::Input;
 use crate::node::Node;
@@ -44,4 +45,21 @@ pub async fn finish_handover(node: &Node) {
         tokio::time::sleep(POLL_INTERVAL).await;
     };
     let _ = tokio::time::timeout(FLUSH_TIMEOUT, wait_until_flushed).await;
+}
+
+/// Returns a function that ends the mesh sessions after a handover, because the peers would refuse the standby that
+/// holds the signer (N3). It does not block, and has no effect during an earlier handover.
+pub fn build_signer_loss_handler(node: Weak<Node>) -> impl Fn() + Send + Sync {
+    let permits = Arc::new(Semaphore::new(1));
+    move || {
+        let Some(node) = node.upgrade().filter(|node| !node.network.get_peers().is_empty()) else { return };
+        let Ok(permit) = permits.clone().try_acquire_owned() else { return };
+        node.runtime.clone().spawn(async move {
+            finish_handover(&node).await;
+            if node.is_signer_disconnected() {
+                node.network.close_sessions("the signer does not serve this node");
+            }
+            drop(permit);
+        });
+    }
 }

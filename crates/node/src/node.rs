@@ -76,6 +76,10 @@ impl Node {
         validator_count > 1 && !self.network.get_peers().iter().any(|peer| peer.is_validator)
     }
 
+    pub fn is_signer_disconnected(&self) -> bool {
+        self.remote_signer.as_ref().is_some_and(|signer| !signer.is_connected())
+    }
+
     pub fn report_failure(&self, error: &anyhow::Error) {
         self.failure.send_modify(|failure| {
             failure.get_or_insert_with(|| format!("{error:#}"));

@@ -17,7 +17,7 @@ use crate::access::{restrict_data_dir, restrict_umask, watch_observers};
 use crate::admin::AdminServer;
 use crate::config::ThreadConfig;
 use crate::driver::run_driver;
-use crate::handover::{begin_handover, finish_handover};
+use crate::handover::{begin_handover, build_signer_loss_handler, finish_handover};
 use crate::inbox::Inbox;
 use crate::ingress::Ingress;
 use crate::interceptor::Identity;
@@ -173,11 +173,7 @@ pub(crate) fn start_node(config: Config, interceptor: Arc<dyn Interceptor>) -> R
         let weak_node = Arc::downgrade(&node);
         signer.set_lacks_trusted_header(has_unconfirmed_header(&node)?);
         signer.set_isolation_check(move || weak_node.upgrade().is_none_or(|node| node.is_isolated()));
-        // N3: the peers would refuse the standby that holds the signer.
-        let node = Arc::downgrade(&node);
-        signer.set_loss_handler(move || {
-            node.upgrade().inspect(|node| node.network.close_sessions("the signer does not serve this node"));
-        });
+        signer.set_loss_handler(build_signer_loss_handler(Arc::downgrade(&node)));
     }
     let driver_node = node.clone();
     std::thread::Builder::new().name("replica".into()).spawn(move || run_driver(driver_node, receivers))?;
