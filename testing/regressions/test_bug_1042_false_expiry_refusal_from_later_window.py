@@ -10,14 +10,13 @@ from api_node import encode_batch
 from cluster import Cluster
 from cluster_clients import BODY_BYTES, OUTCOMES, create_genesis_sender, randomize_reference
 from qledger.transactions import sign_bulk
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 MAX_LIFETIME = 16
 EXPIRY_TOO_FAR = (OUTCOMES.index("refused"), 3)
 TIMEOUT_S = 30
 
 
-@mark_known_bug(1042)
 def test_bug_1042_node_that_catches_up_refuses_no_valid_expiry():
     with Cluster(f"--max-lifetime-ms={200 * MAX_LIFETIME}", interval_ms=200) as cluster:
         cluster.start_network()

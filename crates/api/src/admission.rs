@@ -194,6 +194,11 @@ impl Lifetimes {
         executable.map(|heights| heights.start().saturating_sub(1)).max().unwrap_or(0)
     }
 
+    /// Whether the payment window has every height at which `body` could have been executed (V12).
+    fn covers_body(&self, body: &TransactionBody) -> bool {
+        !body.is_unique() || *body.list_heights().start() > self.payments_after
+    }
+
     /// Refuses an unexpired body that a block would skip (E7, V12, V28, V29), or that would expire behind the backlog.
     pub fn check_body(&self, body: &TransactionBody) -> Result<(), Refusal> {
         // It would consume no payment id, so it could settle beside a unique body of the same order.
@@ -203,10 +208,9 @@ impl Lifetimes {
         if self.rule_version < 3 && body.is_masked_freeze() {
             return Err(Refusal::RuleVersion);
         }
-        let (first_height, expiry) = body.list_heights().into_inner();
+        let expiry = *body.list_heights().end();
         let limit = if body.is_unique() { self.max_lifetime.ok_or(Refusal::RuleVersion)?.into() } else { MAX_LIFETIME };
-        let is_covered = !body.is_unique() || first_height > self.payments_after;
-        if expiry > self.height + limit || !is_covered {
+        if expiry > self.height + limit || !self.covers_body(body) {
             return Err(Refusal::ExpiryTooFar);
         }
         if expiry <= self.height + self.backlog_heights { Err(Refusal::BacklogFull) } else { Ok(()) }
@@ -235,14 +239,26 @@ fn screen_transactions(
 ) -> ApiResult<(Lookup, Vec<Range<usize>>)> {
     let ids = qledger_types::compute_transaction_ids(&context.chain_id, transactions);
     let senders: Vec<_> = transactions.iter().map(|transaction| transaction.body.from.get()).collect();
-    let (key_height, accounts) = ledger.read_accounts(&senders)?;
+    // `payments_after` only grows, so a value from before the lookup refuses no body that is valid at its height.
+    let mut lifetimes = Lifetimes::read_limits(context, ledger, ledger.get_height());
+    let (state_height, accounts) = ledger.read_accounts(&senders)?;
     let keys: Vec<_> = accounts.iter().map(|account| account.map(|account| account.key)).collect();
     // A block may execute a transaction and then rotate its key. A resend must get its receipt, not `wrong_key`, so
-    // the outcomes are read after the keys, and at no lower height if a key differs.
-    if transactions.iter().zip(&keys).any(|(transaction, key)| key.is_some_and(|key| key != transaction.body.key)) {
-        ledger.wait_until_published(key_height)?;
+    // the outcomes are read after the keys, and at no lower height if that state refuses a body.
+    let is_refused = |(Transaction { body, .. }, key): (&Transaction, &Option<_>)| {
+        key.is_some_and(|key| key != body.key)
+            || (body.expiry_height.get() > lifetimes.height && !lifetimes.covers_body(body))
+    };
+    if transactions.iter().zip(&keys).any(is_refused) {
+        ledger.wait_until_published(state_height)?;
     }
     let mut lookup = Lookup::read_ledger(ledger, ids)?;
+    let later = Lifetimes::read_limits(context, ledger, lookup.height);
+    if (later.rule_version, later.max_lifetime) != (lifetimes.rule_version, lifetimes.max_lifetime) {
+        // The block that changed the rules may be on either side of `lookup.height`.
+        return screen_transactions(context, ledger, transactions, allow_incomplete_history);
+    }
+    lifetimes.height = lookup.height;
     // Decompressing keys is too slow to do under the lock.
     let has_unusable_key: Vec<_> = transactions.iter().map(|transaction| check_new_key(transaction).is_err()).collect();
 
@@ -254,7 +270,6 @@ fn screen_transactions(
         }
     }
 
-    let lifetimes = Lifetimes::read_limits(context, ledger, lookup.height);
     // A block since the wait in `admit_transactions` may have brought another body's expiry within the limit.
     if lifetimes.compute_required_height(transactions) > lookup.height {
         return Err(build_height_error(lookup.height));
