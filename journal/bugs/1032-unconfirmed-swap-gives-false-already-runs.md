@@ -1,4 +1,4 @@
-# Bug 1032: the revert of an unconfirmed swap is refused with a false "already runs" (open)
+# Bug 1032: the revert of an unconfirmed swap is refused with a false "already runs"
 
 A model tester found it while testing the fix of bug 1017.
 
@@ -8,8 +8,11 @@ A stopped signer triggers it with and without c30a585b (one run each). A slow sy
 
 **Cause** (by reading). `Node::new` in `crates/cli/src/commands/swap/nodes.rs` takes the implementation from `status.declarations`, which omits an unconfirmed swap.
 
-**Why it is open.** It was found too late to test a fix, and none was tried.
+**Fix.** The admin status has the unconfirmed swap, and the command names it when it refuses the revert. That also covers `--program` for the previous implementation,
+which by reading replaced an idle program and reported a swap. A peer's API cannot know an unconfirmed swap, so the general refusal now says "confirmed implementation".
 
-**Fix to try.** If the primary executor differs from the declared implementation without a standing swap, report that a swap is unconfirmed.
+**Options** (by reasoning). A revert with the next sequence would be unconfirmed too, and could later replace a swap that the standby has confirmed (bug 927).
 
-**Test.** `testing/regressions/test_bug_1032_*.py`, marked as expected to fail. It stops the signer, and passes if the first swap is confirmed instead.
+**Cost.** One more field in the admin status. The revert still needs the confirmation first.
+
+**Test.** `testing/regressions/test_bug_1032_*.py`. It failed without the fix.

@@ -69,6 +69,8 @@ pub(crate) fn build_status(replica: &Replica, now: Now) -> ReplicaStatus {
         declarations: list_pending_declarations(replica, &swap_states),
         swap_states,
         is_swap_revoked: execution.is_swap_revoked(context),
+        unconfirmed_swap: (execution.get_own_declaration(context).map(|own| own.content))
+            .filter(|own| replica.select_confirmed_swap(*own) != Some(*own)),
         program_versions: execution.program_versions.clone(),
         backlog_count: mempool.get_backlog_count(),
         intake_capacity: mempool.compute_intake_capacity(context),

@@ -81,6 +81,8 @@ pub struct ReplicaStatus {
     pub swap_states: Vec<qledger_types::SwapState>,
     /// The operator key was replaced before a block recorded this validator's swap.
     pub is_swap_revoked: bool,
+    /// The own swap, while `declarations` omits it because the signer has not synced it (SW7).
+    pub unconfirmed_swap: Option<Declaration>,
     /// The latest [`crate::Event::ProgramChecked`] of each implementation.
     pub program_versions: BTreeMap<ImplementationId, Option<u16>>,
     /// Those that lost a dispute or contradicted a certificate, since this node replaced their program.

@@ -200,6 +200,7 @@ impl TestNode {
             declarations: Vec::new(),
             swap_states: Vec::new(),
             is_swap_revoked: false,
+            unconfirmed_swap: None,
             program_versions: Default::default(),
             backlog_count: 0,
             intake_capacity: 100_000_000,

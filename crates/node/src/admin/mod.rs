@@ -82,6 +82,9 @@ pub struct AdminStatus {
     pub connected_observers: Vec<PublicKey>,
     /// Swaps seen in votes and not yet recorded on chain.
     pub declarations: Vec<Declaration>,
+    /// The own swap that the signer has not synced.
+    #[serde(default)]
+    pub unconfirmed_swap: Option<Declaration>,
     #[serde(default)]
     pub swap_states: Vec<qledger_types::SwapState>,
     #[serde(default)]

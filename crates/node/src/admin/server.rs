@@ -246,6 +246,7 @@ fn build_status(node: &Node) -> Result<AdminStatus> {
             .collect(),
         contradicted_implementations: status.contradicted_implementations,
         declarations: status.declarations,
+        unconfirmed_swap: status.unconfirmed_swap,
         swap_states: status.swap_states,
         silent_validators: status.silent_validators,
         is_halted: assessment.as_ref().is_some_and(|assessment| assessment.is_halted),

@@ -33,7 +33,7 @@ pub struct Node {
     operator_key_path: Option<PathBuf>,
     pub status: AdminStatus,
     pub validator: ValidatorId,
-    /// The declared one. During a standing swap, the primary executor is another.
+    /// The declared one. During a standing or unconfirmed swap, the primary executor is another.
     pub implementation: ImplementationId,
 }
 
@@ -50,6 +50,20 @@ impl Node {
     pub fn list_ready_executors(&self) -> Vec<ImplementationId> {
         let ready = self.status.executors.iter().filter(|executor| executor.state == ExecutorState::Ready);
         ready.map(|executor| executor.implementation).collect()
+    }
+
+    /// A return to the confirmed implementation gets no declaration, so the unconfirmed swap would stay in effect.
+    pub fn check_unconfirmed_swap(&self, target: Option<ImplementationId>) -> Result<()> {
+        if let Some(swap) = self.status.unconfirmed_swap.filter(|swap| swap.implementation != self.implementation) {
+            ensure!(
+                target != Some(self.implementation),
+                "validator {} runs {} by a swap that its signer has not confirmed, so nothing was swapped. Repeat the \
+                 command at the node that holds the signer, once that has caught up",
+                self.validator,
+                self.status.membership.implementations[usize::from(swap.implementation)]
+            );
+        }
+        Ok(())
     }
 
     pub fn sign_declaration(

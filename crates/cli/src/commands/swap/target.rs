@@ -73,7 +73,8 @@ impl TargetPolicy<'_> {
         }
         ensure!(
             target != current,
-            "validator {validator} already runs {name}; name another implementation, or a build with --program"
+            "the confirmed implementation of validator {validator} is already {name}; name another one, or a build with \
+             --program. A swap with an unknown outcome can be reverted once it is confirmed"
         );
         ensure!(
             self.arguments.allow_contradicted || !is_contradicted(target),
