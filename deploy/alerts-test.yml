@@ -122,6 +122,18 @@ tests:
         exp_samples:
           - { labels: '{alertname="QledgerHalted",instance="a"}', value: 1 }
       - { expr: 'ALERTS{alertstate="firing"}', eval_time: 8m, exp_samples: [] }
+  - name: after a failover in a halt, only the node with the signer has the halt alert
+    interval: 1m
+    input_series:
+      - { series: 'qledger_halt_seconds{instance="former"}', values: "0 60 stale" }
+      - { series: 'qledger_standby{instance="former"}', values: "0 0 1 1 stale" }
+      - { series: 'qledger_halt_seconds{instance="active"}', values: "_ _ 120+60x5" }
+      - { series: 'qledger_standby{instance="active"}', values: "1 1 0x5" }
+    promql_expr_test:
+      - expr: 'count by (alertname, instance) (ALERTS{alertstate="firing"})'
+        eval_time: 6m
+        exp_samples:
+          - { labels: '{alertname="QledgerHalted",instance="active"}', value: 1 }
   - name: faults of one host
     interval: 1m
     input_series:

@@ -1,12 +1,15 @@
 # Prometheus alert rules for a scrape job named qledger. Test them with `promtool test rules deploy/alerts-test.yml`.
 # `increase` misses an event before a process's first sample, so each rule with it also tests for a counter that is new.
-# A standby has neither its signer nor peers until the failover, so three rules exempt it.
+# A standby has neither its signer nor peers until the failover, so four rules exempt it.
 groups:
   - name: qledger
     rules:
+      # A former primary's last value is obsolete, because the node that holds the signer reports a halt.
+      - record: qledger:halt_seconds
+        expr: 0 * (qledger_standby == 1) or qledger_halt_seconds
       # A node that is down, starting, stalled or isolated has no such series, so its last value stands.
       - alert: QledgerHalted
-        expr: last_over_time(qledger_halt_seconds[10m]) > 15
+        expr: last_over_time(qledger:halt_seconds[10m]) > 15
         labels: { severity: critical }
         annotations:
           summary: No block is being finalized. Follow docs/halt-runbook.md.

@@ -1,4 +1,4 @@
-# Bug 1036: a paused primary that resumes as the standby fires `QledgerHalted` (open)
+# Bug 1036: a paused primary that resumes as the standby fires `QledgerHalted`
 
 A model tester found it. 04284e4 has it too (1 of 3 runs).
 
@@ -8,9 +8,11 @@ A model tester found it. 04284e4 has it too (1 of 3 runs).
 **Cause.** Prometheus stored one sample of `qledger_halt_seconds` with the value 20.073. By reading, the resumed node still counts its closed sessions as connected.
 As a standby it then omits that series, so `last_over_time` keeps the value.
 
-**Why it is open.** It was found too late to test a fix, and none was tried.
+**Fix.** For 5 s after a stall of its replica thread, a node omits `halt_seconds` instead of reporting a halt. That also covers a paused node without a standby.
+The alert counts a standby's value as 0, so a real halt's last sample does not outlast a failover either.
 
-**Fix to try.** Add `unless qledger_standby == 1` to the rule in `deploy/alerts.yml`. The active node still reports a real halt.
+**Options** (by reasoning). With `unless qledger_standby == 1`, the old sample would fire again when the standby restarts or gets the signer.
 
-**Test.** `testing/regressions/test_bug_1036_*.py`, marked as expected to fail. It gives such samples to `promtool`, so it does not depend on the race,
-and would not detect a fix in the node. Its control has a last sample of 0.
+**Cost** (counted). After a stall, a node reports a real halt 5 s later. After a failover in a halt, the alert moves to the other node once that one has connected.
+
+**Tests.** `testing/regressions/test_bug_1036_*.py` has one for the rule and one for the node. Both failed without the fix. `deploy/alerts-test.yml` has a failover in a halt.

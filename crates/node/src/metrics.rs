@@ -19,6 +19,8 @@ type Histograms<Labels> = Family<Labels, Histogram>;
 pub struct Metrics {
     registry: Registry,
     pub start_time: Instant,
+    /// When the replica thread last resumed after a pause or a blocked step.
+    pub stall_end_time: parking_lot::Mutex<Option<Instant>>,
     stage_seconds: Histograms<Label>,
     transfer_seconds: Histograms<Label>,
     step_seconds: Histograms<Label>,
@@ -92,6 +94,7 @@ impl Metrics {
             failed_rounds: register_metric(registry, "failed_rounds", "Rounds that ended without a decision"),
             registry: root,
             start_time: Instant::now(),
+            stall_end_time: Default::default(),
         }
     }
 

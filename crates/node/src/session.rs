@@ -176,7 +176,7 @@ impl ReplicaSession {
         let mut status = self.replica.get_status(read_clocks(self.start_time));
         status.intake_capacity = status.intake_capacity.saturating_sub(self.node.inbox.count_queued_intake() as u64);
         // C27: the API must refuse submissions before the node leaves the mesh, and the replica notices only then.
-        if status.validator.is_some() && self.node.remote_signer.as_ref().is_some_and(|signer| !signer.is_connected()) {
+        if status.validator.is_some() && self.node.is_signer_disconnected() {
             status.voting_error = Some(qledger_replica::VotingError::SignerUnavailable);
         }
         if status.state != NodeState::Forked
@@ -184,7 +184,11 @@ impl ReplicaSession {
         {
             status.state = NodeState::Stalled;
         }
-        (self.last_status_time, self.status_interval) = (Instant::now(), MAX_STATUS_INTERVAL);
+        let now = Instant::now();
+        if now - self.last_status_time > Duration::from_millis(qledger_api::STALL_AGE_MS) {
+            *self.node.metrics.stall_end_time.lock() = Some(now);
+        }
+        (self.last_status_time, self.status_interval) = (now, MAX_STATUS_INTERVAL);
         *self.node.status.write() = Some((Arc::new(status), self.last_status_time));
     }
 

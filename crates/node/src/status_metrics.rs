@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::atomic::AtomicU64;
+use std::time::Duration;
 
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
@@ -14,6 +15,9 @@ use qledger_replica::{NodeState, ReplicaStatus, VotingError};
 
 use crate::metrics::{register_metric, render_registry};
 use crate::node::Node;
+
+/// For this long after a stall, the node's sessions and its peers' heights may date from before the stall.
+const RESUMPTION_DURATION: Duration = Duration::from_secs(5);
 
 type FloatGauge = Gauge<f64, AtomicU64>;
 
@@ -70,7 +74,8 @@ pub fn render_status(node: &Node) -> String {
     }
     if let Some((assessment, status)) = &assessed {
         add_replica_gauges(&mut scrape, status);
-        add_assessment_gauges(&mut scrape, status, assessment);
+        let is_resuming = node.metrics.stall_end_time.lock().is_some_and(|time| time.elapsed() < RESUMPTION_DURATION);
+        add_assessment_gauges(&mut scrape, status, assessment, is_resuming);
         add_stake_gauges(&mut scrape, status, assessment);
         let key = node.key.get_public_key();
         let is_retired = status.membership.list_active().any(|(_, validator)| validator.former_keys.contains(&key));
@@ -143,13 +148,14 @@ fn add_disk_gauges(scrape: &mut Scrape, data_directory: &Path) {
 }
 
 /// A gauge whose value the node cannot know is absent.
-fn add_assessment_gauges(scrape: &mut Scrape, status: &ReplicaStatus, assessment: &Assessment) {
+fn add_assessment_gauges(scrape: &mut Scrape, status: &ReplicaStatus, assessment: &Assessment, is_resuming: bool) {
     let age_seconds = assessment.finality_age_ms as f64 / 1e3;
     scrape.add_gauge("finality_age_seconds", "Time since the last block", age_seconds);
     scrape.add_gauge("pending_transactions", "The same as backlog_transactions", assessment.pending_count as f64);
     scrape.add_gauge("isolated", "1 while the node reaches too few validators", assessment.is_isolated.into());
     scrape.add_gauge("voting", "1 while the node votes", assessment.is_voting.into());
-    if assessment.can_observe_network() || status.network_height > status.finalized_height {
+    let knows_network = assessment.can_observe_network() || status.network_height > status.finalized_height;
+    if knows_network && !(is_resuming && assessment.is_halted) {
         let halt_seconds = if assessment.is_halted { age_seconds } else { 0.0 };
         scrape.add_gauge("halt_seconds", "The duration of the network's halt, or 0", halt_seconds);
     }
