@@ -53,13 +53,28 @@ def test_bug_705_executor_cannot_flood_the_log():
         assert len(cluster.read_log(3)) < 1_000_000
 
 
-@pytest.mark.extended("needs 5 GiB of memory")
-def test_bug_705_executor_with_excessive_memory_is_killed():
-    source = "import subprocess, sys\nleak = b'x' * (5 << 30)\nsubprocess.run([sys.argv[1]])"
+def check_memory_limit(source):
+    """`source` allocates 5 GiB, which can take minutes on a loaded machine, and then prints its first byte."""
     with Cluster() as cluster:
         wrap_tree_executor(cluster, source)
         cluster.start_nodes(*cluster.indexes)
-        assert poll_until(lambda: "MiB of memory, expected at most" in cluster.read_log(3), 20)
+        error = "MiB of memory, expected at most"
+        wait_for_value(lambda: any(text in cluster.read_log(3) for text in ("first byte: x", error)))
+        with check_regression():
+            assert poll_until(lambda: error in cluster.read_log(3), 10)
+
+
+LEAKING_SOURCE = """
+import subprocess, sys
+leak = b'x' * (5 << 30)
+print('first byte:', leak[:1].decode(), file=sys.stderr, flush=True)
+subprocess.run([sys.argv[1]])
+"""
+
+
+@pytest.mark.extended("needs 5 GiB of memory")
+def test_bug_705_executor_with_excessive_memory_is_killed():
+    check_memory_limit(LEAKING_SOURCE)
 
 
 # The pages of a shared mapping stay allocated after they have left the page tables.
@@ -78,10 +93,4 @@ executor.wait()
 @pytest.mark.extended("needs 5 GiB of memory")
 @mark_known_bug(926)
 def test_bug_926_executor_with_excessive_unmapped_memory_is_killed():
-    with Cluster() as cluster:
-        wrap_tree_executor(cluster, UNMAPPING_SOURCE)
-        cluster.start_nodes(*cluster.indexes)
-        error = "MiB of memory, expected at most"
-        wait_for_value(lambda: any(text in cluster.read_log(3) for text in ("first byte: x", error)))
-        with check_regression():
-            assert poll_until(lambda: error in cluster.read_log(3), 10)
+    check_memory_limit(UNMAPPING_SOURCE)
