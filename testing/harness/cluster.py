@@ -10,6 +10,7 @@ import re
 import shutil
 import signal
 import subprocess
+import sys
 import tempfile
 import uuid
 from collections import defaultdict
@@ -146,6 +147,7 @@ class Cluster:
         if urls := ",".join(map(self.get_url, nodes)):
             environment["QLEDGER_NODES"] = urls
         return environment | {
+            "PYTHONPATH": os.pathsep.join(sys.path),
             "QLEDGER_GENESIS": str(self.directory / "genesis.json"),
             "XDG_STATE_HOME": str(self.directory / f"state-{machine}"),
         }

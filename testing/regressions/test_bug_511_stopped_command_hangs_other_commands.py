@@ -94,7 +94,7 @@ def test_bug_511_forked_child_blocks_no_other_client():
         cluster.start_network()
         # The child ends when its standard input is closed.
         command = [sys.executable, "-c", DAEMON_SOURCE]
-        environment = cluster.build_environment() | {"PYTHONPATH": os.pathsep.join(sys.path)}
+        environment = cluster.build_environment()
         with subprocess.Popen(command, stdin=subprocess.PIPE, env=environment) as parent:
             assert parent.wait(SETUP_TIMEOUT_S) == 0
             transfer = cluster.start_command(f"{TRANSFER} --timeout=10")
