@@ -7,18 +7,14 @@ a correction did so once. The SDK's void gave `OutcomeUnknown`. No amount or sta
 `history_unavailable`, which neither library repeats at the same node. Each run read the body of a transaction that it had just sent.
 
 **Fix.** The endpoint waits up to `min_height_timeout_ms` (2 s) for the batches of a stored block within 256 heights of the head.
-If the fetch takes longer, the answer is still `history_unavailable`, and the outcome unknown.
+If the fetch takes longer, the answer is 503 `height_not_reached`, which the libraries repeat.
 
-**Options.** A 503 after the wait would cover a slower fetch too. But both libraries have fallbacks for `history_unavailable`, which would become timeouts
-for a block whose batches no peer has. A retry in the libraries has the same defect, and does not serve other clients. Neither was tried.
+**Options.** The first fix answered `history_unavailable` after the wait, so that the libraries' fallbacks still applied to batches that no peer has.
+A fetch of over 2 s then still looked like pruned history. A retry in the libraries would not serve other clients, and was not tried.
 
 **Test.** `testing/regressions/test_bug_1029_*`. Without the fix, all five reads got 410, and the cancels exited with 3.
 
-**Cost** (counted, not measured). One more check of the stored heights in each such request. If a recent block's batches cannot be fetched,
-the error or the answer from the archive store comes 2 s later.
+The test of a slow fetch delays an observer's requests by 0.4 s, and pauses the validators once it has the block. With only the first fix, it got 410.
 
-## Open
-
-A batch fetch of over `min_height_timeout_ms` still gives 410 `history_unavailable`, although the same request succeeds later.
-`test_bug_1029_slow_batch_fetch_gives_no_permanent_error` is an expected failure. It delays an observer's requests by 0.4 s, and pauses the validators once the observer has the block.
-It failed in 16 of 16 runs, and passed in one control run without the pause.
+**Cost** (counted, not measured). One more check of the stored heights in each such request. An answer from the archive store for a recent block comes 2 s later.
+If no peer has a block's batches, the answer is 503 until it is 256 heights old. Older heights get 410 during a backfill, like missing blocks.

@@ -7,7 +7,6 @@ from cluster_clients import create_genesis_sender, format_current_time, settle_t
 from cluster_operations import add_observer, override_address
 from polling import wait_for_value
 from proxies import TcpProxy
-from regression import check_regression, mark_known_bug
 
 OBSERVER = 4
 
@@ -30,7 +29,6 @@ def test_bug_1029_observer_supplies_transactions_of_new_block():
         assert (http_statuses, exit_statuses) == ([200] * 5, [1] * 5)
 
 
-@mark_known_bug(1029)
 def test_bug_1029_slow_batch_fetch_gives_no_permanent_error():
     with Cluster(interval_ms=1000) as cluster:
         add_observer(cluster, OBSERVER)
@@ -50,5 +48,4 @@ def test_bug_1029_slow_batch_fetch_gives_no_permanent_error():
         response = cluster.send_request(OBSERVER, path)
         cluster.signal_processes(signal.SIGCONT, *cluster.indexes)
         wait_for_value(lambda: cluster.send_request(OBSERVER, path).status == 200)
-        with check_regression():
-            assert response.status in (200, 503), response
+        assert response.status in (200, 503), response

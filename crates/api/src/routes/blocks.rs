@@ -44,10 +44,10 @@ async fn resolve_height(context: &Context, height_text: &str, query: ReadQuery) 
 }
 
 /// A node that fetched a block publishes it before it has the batches, and clients do not repeat `history_unavailable`.
-/// Waits up to `min_height_timeout_ms`, and only for a recent block that is stored.
-async fn wait_for_batches(context: &Context, ledger: &Ledger, height: Height) {
+/// Waits up to `min_height_timeout_ms`, and only for a recent block that is stored. Returns whether they are still pending.
+async fn wait_for_batches(context: &Context, ledger: &Ledger, height: Height) -> bool {
     if ledger.get_height().saturating_sub(height) > RECENT_HEIGHT_COUNT {
-        return;
+        return false;
     }
     let poll_batches = async {
         while ledger.list_incomplete_heights().contains(&height) {
@@ -55,7 +55,7 @@ async fn wait_for_batches(context: &Context, ledger: &Ledger, height: Height) {
         }
     };
     let timeout = Duration::from_millis(context.config.limits.min_height_timeout_ms.into());
-    context.shutdown.run_until_cancelled(tokio::time::timeout(timeout, poll_batches)).await;
+    context.shutdown.run_until_cancelled(tokio::time::timeout(timeout, poll_batches)).await != Some(Ok(()))
 }
 
 /// Get a finalized block with its certificate
@@ -132,9 +132,13 @@ pub async fn get_block_transactions(
     Query(query): Query<ReadQuery>,
 ) -> ApiResult<BinaryList> {
     let (ledger, height) = resolve_height(&context, &height, query).await?;
-    wait_for_batches(&context, &ledger, height).await;
+    let is_pending = wait_for_batches(&context, &ledger, height).await;
     let read = move |ledger: &Ledger| {
         let batches = if height == 0 { Some(Vec::new()) } else { ledger.read_block_batches(height)? };
+        if batches.is_none() && is_pending {
+            let message = format!("the node is still fetching the transactions of block {height}");
+            return Err(ApiError::new(ErrorCode::HeightNotReached, message));
+        }
         let batches = batches.ok_or_else(|| build_history_error("transactions", height))?;
         let transactions: Vec<Transaction> =
             batches.iter().map(|batch| batch.get_transactions()).collect::<Vec<_>>().concat();
