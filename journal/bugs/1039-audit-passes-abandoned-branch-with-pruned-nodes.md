@@ -6,17 +6,20 @@ A model tester found it.
 
 **Cause.** Without a header from the nodes the audit followed the longer branch, and `Client::confirm_header` accepts the certificate of a block that every node has pruned.
 
-**Fix.** If the nodes answer, but do not serve a header of the search, `audit` looks for two blocks at the last requested height of each segment.
-If it finds them, it fails, unless the trusted header has a stored height above the fork.
+**Fix.** One rule replaces the selection by length (AR10). The audit finds an anchor: a block of the source that the listed nodes or the trusted header prove.
+Parent hashes must link the last audited block to it. If the nodes have pruned that block, the anchor is a later one. This also applies to a data directory.
+Heights above the anchor pass on their certificates, as in 04284e4, but only if the store has no second block between the anchor and the last height. The audit names them.
 
-**Options** (not tried). Failing at every unserved header would also fail stores with one branch. Failing only where the audit meets two histories depends on the order of the packs.
+**Options.** The first fix searched only the requested segments for two blocks. It passed a range with only the abandoned branch, and caused [bug 1044](1044-audit-scans-every-pack-with-pruned-nodes.md).
+Failing whenever the nodes prove no link was tried. It failed the audit in the test of bug 1046, whose store had one branch and lagged behind the nodes' retention. 04284e4 accepts that (by reading).
+Tracing the anchor's ancestors before every audit would read each pack twice, and was not tried.
 
-**Cost** (counted). In that case, up to one more listing and read of the packs of each requested segment. Such an audit needs a trusted header even if the longer branch is the kept one.
+**Cost** (counted). An audit of pruned heights reads the later blocks serially, up to twice the distance to the first height that the nodes serve.
+Without a link, it lists every segment below `--from-height`, in parallel, and reads those with several packs for one height. Offline, an audit of two branches needs a trusted header above the fork.
 
 **Test.** `testing/regressions/test_bug_1039_*.py`.
 
 ## Open
 
-If the store has only the abandoned branch in the requested heights, as with a `--from-height` above the kept one, the audit still passes.
-A search of the whole store would make the audit of a short range read every pack, and would miss a store without the kept branch. No fix was tried.
-`test_bug_1039_heights_with_only_the_abandoned_branch_do_not_pass` is marked as expected to fail.
+A source with only an abandoned branch still passes if the listed nodes have pruned all of its heights. Nothing distinguishes it from a lagging store of the kept branch.
+`test_bug_1039_store_with_only_the_abandoned_branch_does_not_pass` is marked as expected to fail.

@@ -1,4 +1,4 @@
-# Bug 1040: `audit` passes below the damaged last packs of the shorter branch (open)
+# Bug 1040: `audit` passes below the damaged last packs of the shorter branch
 
 A model tester found it. It is a remaining case of [bug 1023](1023-audit-passes-below-missing-segment.md), and shows with and without that fix.
 
@@ -7,8 +7,9 @@ A model tester found it. It is a remaining case of [bug 1023](1023-audit-passes-
 
 **Cause** (by reading). `find_branch` returns `None` both for a damaged pack and for another branch's block.
 
-**Why it is open.** It was found too late to test a fix, and none was tried.
+**Fix.** The search for the anchor of [bug 1039](1039-audit-passes-abandoned-branch-with-pruned-nodes.md) fails at a segment that lacks the nodes' block and has a damaged pack.
+A deleted last pack still looks like one that is not uploaded yet, as in a store with one branch. `--to-height` detects it.
 
-**Fix to try.** Fail if the search skips a pack whose content does not match its hash.
+**Cost** (counted). One more listing of each skipped segment, and one more read of its packs if it has several. A damaged pack of the abandoned branch there fails the audit too.
 
-**Test.** `test_bug_1040_*` in `testing/regressions`, extended and marked as expected to fail. Its control is an audit of the intact store.
+**Test.** `test_bug_1040_*` in `testing/regressions` (extended) failed without the fix.

@@ -1,4 +1,4 @@
-# Bug 1041: `audit` names an intact height if a store with two branches has a damaged pack (open)
+# Bug 1041: `audit` names an intact height if a store with two branches has a damaged pack
 
 A model tester found it. It shows with and without the fix of bug 1023.
 
@@ -10,8 +10,9 @@ In one further run, it failed in the same way for a shorter, complete kept branc
 **Cause** (by reading). `select_branch` discards the nodes' branch if its last height has no conflict. The audit then mixes the packs of both branches,
 and `audit_longest_branch` returns that first error when its trace fails.
 
-**Why it is open.** It was found too late to test a fix, and none was tried.
+**Fix.** The second attempt traces the ancestors of the anchor of [bug 1039](1039-audit-passes-abandoned-branch-with-pruned-nodes.md), and names the first one that is missing.
+A child with another parent also counts as a second history, so one missing pack does not hide the fork.
 
-**Fix to try.** Keep the nodes' branch for the second attempt, and report the height at which the trace fails.
+**Cost** (counted). One more segment is listed and read at the anchor.
 
-**Test.** `test_bug_1041_*` in `testing/regressions`, extended and marked as expected to fail. Its control is an audit of the intact store. It does not cover the shorter branch.
+**Test.** `test_bug_1041_*` in `testing/regressions` (extended) failed without the fix. It does not cover the shorter branch.

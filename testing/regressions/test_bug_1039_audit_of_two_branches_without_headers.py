@@ -33,6 +33,7 @@ def start_restored_cluster():
 
         cluster.configure_nodes({"storage.checkpoint_interval": 4})
         cluster.configure_nodes(build_archive_settings(store, None), 0)
+        cluster.configure_nodes({"archive_store.checkpoint_interval_seconds": 1}, 0)
         cluster.configure_nodes({"storage.retain_heights": 192}, PRUNING_INDEX)
         cluster.start_network()
         cluster.wait_for_height(10, *cluster.indexes)
@@ -41,6 +42,8 @@ def start_restored_cluster():
             cluster.copy_data_directory(index, cluster.directory / f"backup-{index}")
         cluster.start_network()
         copy_segments(320)
+        shutil.copytree(audited, cluster.directory / "abandoned")
+        shutil.copytree(store, cluster.directory / "checkpointed", ignore=shutil.ignore_patterns("*#*", "blocks"))
         cluster.configure_nodes({"replica.resolved_fork_height": cluster.get_height(0) + 20})
         cluster.stop_processes(*cluster.indexes)
         for index in cluster.indexes:
@@ -74,23 +77,43 @@ def test_bug_1039_pruned_nodes_require_a_trusted_header_in_one_branch(cluster):
         result = run_audit(options)
         assert result.returncode == 1 and EXPECTED_ERROR in result.stderr, result
     assert "The audit passed: heights 1 to 192," in run_audit(format_trusted_option(192)).stdout
-    assert "The audit passed: heights 1 to 5," in run_audit("--to-height=5").stdout
+    result = run_audit("--to-height=5")
+    assert "The audit passed: heights 1 to 5," in result.stdout
+    assert "heights 1 to 5 have only their certificates" in result.stderr
+
+
+def test_bug_1039_pruned_nodes_prove_old_heights_through_later_blocks_of_the_source(cluster):
+    expected_hash = cluster.wait_for_json(FULL_INDEX, "/v1/blocks/100")["hash"]
+    for source in ("store", f"nodes/{FULL_INDEX}/data"):
+        output = cluster.run_command(f"audit {source} --to-height=100", nodes=(PRUNING_INDEX,), machine="linked")
+        assert "heights 1 to 100," in output and expected_hash in output
+
+
+def test_bug_1039_heights_with_only_the_abandoned_branch_do_not_pass(cluster):
+    result = cluster.try_command("audit audited --wait=0 --from-height=200", nodes=(PRUNING_INDEX,), machine="range")
+    assert result.returncode == 1, result
+
+
+def test_bug_1039_kept_branch_below_the_first_checkpoint_fails_the_audit(cluster):
+    shutil.copytree(cluster.directory / "audited", cluster.directory / "checkpointed", dirs_exist_ok=True)
+    result = cluster.try_command("audit checkpointed --from-height=320", nodes=(PRUNING_INDEX,), machine="checkpoint")
+    assert result.returncode == 1 and EXPECTED_ERROR in result.stderr, result
+    assert "to 320 have only their certificates" in result.stderr, result
 
 
 @mark_known_bug(1039)
-def test_bug_1039_heights_with_only_the_abandoned_branch_do_not_pass(cluster):
-    result = cluster.try_command("audit audited --wait=0 --from-height=200", nodes=(PRUNING_INDEX,), machine="range")
+def test_bug_1039_store_with_only_the_abandoned_branch_does_not_pass(cluster):
+    result = cluster.try_command("audit abandoned --wait=0", nodes=(PRUNING_INDEX,), machine="abandoned")
+    assert "heights 1 to 320 have only their certificates" in result.stderr, result
     with check_regression():
         assert result.returncode == 1, result
 
 
-@mark_known_bug(1045)
 @pytest.mark.parametrize("index", [FULL_INDEX, PRUNING_INDEX])
 def test_bug_1045_initial_outage_does_not_select_the_abandoned_branch(cluster, index):
     # The first request for the latest header has a timeout of 10 s.
     recovery_time = time.monotonic() + 12
     url = start_http_proxy(cluster, lambda _, __, forward: forward(index) if time.monotonic() > recovery_time else None)
     result = cluster.try_command("audit audited --wait=0", nodes=(url,), machine=f"outage-{index}")
-    with check_regression():
-        assert "CONFLICT" not in result.stderr
-        assert "The audit passed: heights 1 to 320," not in result.stdout
+    assert "CONFLICT" not in result.stderr
+    assert "The audit passed: heights 1 to 320," not in result.stdout

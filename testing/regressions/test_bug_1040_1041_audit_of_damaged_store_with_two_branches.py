@@ -9,7 +9,6 @@ import pytest
 from cluster import Cluster
 from cluster_operations import build_archive_settings
 from polling import wait_for_value
-from regression import check_regression, mark_known_bug
 
 pytestmark = pytest.mark.extended("takes about a minute")
 
@@ -46,17 +45,13 @@ def audit_damaged_store(kept_height: int, damaged_height: int) -> subprocess.Com
         return cluster.try_command("audit audited --wait=0", nodes=(2, 3))
 
 
-@mark_known_bug(1040)
 def test_bug_1040_audit_fails_for_a_damaged_last_pack_of_the_shorter_branch():
     result = audit_damaged_store(kept_height=448, damaged_height=385)
-    with check_regression():
-        assert result.returncode == 1 and "the audit FAILED" in result.stderr, result.stdout + result.stderr
+    assert result.returncode == 1 and "the audit FAILED" in result.stderr, result.stdout + result.stderr
 
 
-@mark_known_bug(1041)
 def test_bug_1041_audit_names_a_height_of_the_damaged_pack_of_the_longer_branch():
     result = audit_damaged_store(kept_height=640, damaged_height=449)
     match = re.search(r"the audit FAILED at height (\d+):", result.stderr)
     assert result.returncode == 1 and match, result
-    with check_regression():
-        assert 449 <= int(match[1]) <= 512, result.stderr
+    assert 449 <= int(match[1]) <= 512, result.stderr

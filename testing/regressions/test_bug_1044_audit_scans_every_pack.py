@@ -10,7 +10,6 @@ import pytest
 from cluster import Cluster
 from cluster_operations import build_archive_settings
 from polling import wait_for_value
-from regression import check_regression, mark_known_bug
 
 pytestmark = pytest.mark.extended("waits for 450 blocks")
 FULL_INDEX, PRUNING_INDEX = 2, 3
@@ -39,7 +38,6 @@ def count_pack_opens(cluster, index):
     return open_count
 
 
-@mark_known_bug(1044)
 def test_bug_1044_pruned_nodes_cause_no_scan_of_all_packs():
     with Cluster("--max-lifetime-ms=5000", interval_ms=50) as cluster:
         store = cluster.directory / "store"
@@ -56,5 +54,4 @@ def test_bug_1044_pruned_nodes_cause_no_scan_of_all_packs():
         cluster.wait_for_pruning(LAST_HEIGHT + 1, PRUNING_INDEX)
         full_count, pruned_count = (count_pack_opens(cluster, index) for index in (FULL_INDEX, PRUNING_INDEX))
         assert full_count > 0
-        with check_regression():
-            assert 0 < pruned_count <= full_count
+        assert 0 < pruned_count <= full_count

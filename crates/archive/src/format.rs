@@ -11,7 +11,7 @@ use crate::index_tree::NodeReference;
 
 pub const VERSION_DIRECTORY: &str = "v1";
 pub const BLOCK_DIRECTORY: &str = "blocks";
-const GROUP_HEIGHTS: u64 = 1 << 20;
+pub const GROUP_HEIGHTS: u64 = 1 << 20;
 pub const CATALOG_DIRECTORY: &str = "catalogs";
 pub const CHECKPOINT_DIRECTORY: &str = "checkpoints";
 /// The size at which an index or a checkpoint starts its next object.

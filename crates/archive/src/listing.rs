@@ -13,8 +13,8 @@ use rangemap::RangeMap;
 
 use crate::config::ArchiveConfig;
 use crate::format::{
-    BLOCK_DIRECTORY, CHECKPOINT_DIRECTORY, CheckpointDescriptor, ObjectReference, build_checkpoint_part_name,
-    build_pack_directory,
+    BLOCK_DIRECTORY, CHECKPOINT_DIRECTORY, CheckpointDescriptor, GROUP_HEIGHTS, ObjectReference,
+    build_checkpoint_part_name, build_pack_directory,
 };
 use crate::history::ArchivedHistory;
 use crate::store::{ArchiveError, ArchiveResult, Store, decode_object, wait_for_future};
@@ -34,16 +34,6 @@ pub struct ArchiveListing {
 /// For each height, a pack with the block of one hash chain.
 #[derive(Clone, Default)]
 pub struct Branch(RangeMap<Height, ObjectReference>);
-
-impl Branch {
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-
-    pub fn get_first_height(&self) -> Option<Height> {
-        self.0.first_range_value().map(|(heights, _)| heights.start)
-    }
-}
 
 type BlockWithBatches = (FinalizedBlock, Vec<Arc<Batch>>);
 
@@ -81,11 +71,17 @@ impl ArchiveListing {
     }
 
     pub fn find_last_height(&self) -> Result<Option<Height>> {
-        for group in self.store.list_names(BLOCK_DIRECTORY)?.iter().rev() {
+        self.find_last_height_up_to(Height::MAX)
+    }
+
+    pub(crate) fn find_last_height_up_to(&self, max_height: Height) -> Result<Option<Height>> {
+        let is_above = |group: &&String| group.parse::<u64>().is_ok_and(|index| index > max_height / GROUP_HEIGHTS);
+        for group in self.store.list_names(BLOCK_DIRECTORY)?.iter().rev().skip_while(is_above) {
             let names = self.store.list_names(&format!("{BLOCK_DIRECTORY}/{group}"))?;
-            for start in names.iter().rev().filter_map(|name| name.parse().ok()) {
-                let packs = self.store.list_references(&build_pack_directory(start))?;
-                if let Some(height) = packs.iter().map(|pack| pack.last_height).max() {
+            for start in names.iter().rev().filter_map(|name| name.parse().ok()).filter(|start| *start <= max_height) {
+                let mut packs = self.store.list_references(&build_pack_directory(start))?;
+                packs.retain(|pack| pack.first_height <= max_height);
+                if let Some(height) = packs.iter().map(|pack| pack.last_height.min(max_height)).max() {
                     return Ok(Some(height));
                 }
             }
@@ -117,14 +113,19 @@ impl ArchiveListing {
     }
 
     fn read_from_pack(&mut self, pack: ObjectReference, height: Height) -> Result<Option<BlockWithBatches>> {
+        Ok(if self.load_pack(pack)? { self.unpack_cached(height) } else { None })
+    }
+
+    /// Returns false if `pack` is damaged.
+    fn load_pack(&mut self, pack: ObjectReference) -> Result<bool> {
         if self.cached_pack != Some(pack) {
             match self.read_value::<Vec<Vec<u8>>>(&pack.build_pack_name(), &pack.hash) {
-                Err(ArchiveError::Damaged(_)) => return Ok(None),
+                Err(ArchiveError::Damaged(_)) => return Ok(false),
                 blocks => self.packed_blocks = pack.get_heights().zip(blocks?).collect(),
             }
             self.cached_pack = Some(pack);
         }
-        Ok(self.unpack_cached(height))
+        Ok(true)
     }
 
     /// The first intact copy whose block hash satisfies `is_match`.
@@ -147,15 +148,19 @@ impl ArchiveListing {
         if let Some(block) = select_copy(self.unpack_cached(height))? {
             return Ok(Some(block));
         }
-        if !self.packs.iter().any(|pack| pack.get_heights().contains(&height)) {
-            self.packs = self.store.list_references(&build_pack_directory(height))?;
-        }
-        for pack in self.packs.clone().into_iter().filter(|pack| pack.get_heights().contains(&height)) {
+        for pack in self.list_packs(height)? {
             if let Some(block) = select_copy(self.read_from_pack(pack, height)?)? {
                 return Ok(Some(block));
             }
         }
         Ok(None)
+    }
+
+    fn list_packs(&mut self, height: Height) -> Result<Vec<ObjectReference>> {
+        if !self.packs.iter().any(|pack| pack.get_heights().contains(&height)) {
+            self.packs = self.store.list_references(&build_pack_directory(height))?;
+        }
+        Ok(self.packs.iter().copied().filter(|pack| pack.get_heights().contains(&height)).collect())
     }
 
     /// Whether the last listed segment has any pack.
@@ -165,33 +170,36 @@ impl ArchiveListing {
 
     /// Whether the store has two different blocks at `height`, as after a fork.
     pub fn has_conflict(&mut self, height: Height) -> Result<bool> {
+        if self.list_packs(height)?.len() < 2 {
+            return Ok(false);
+        }
         let Some((first, _)) = self.find_block(height, |_| true)? else { return Ok(false) };
         Ok(self.find_block(height, |hash| hash != first.block.header.compute_hash())?.is_some())
     }
 
-    /// A branch of only that block. `None` if the store has no intact copy.
-    pub fn find_branch(&mut self, height: Height, block_hash: Hash) -> Result<Option<Branch>> {
-        let pack = self.find_block(height, |hash| hash == block_hash)?.and(self.cached_pack);
-        Ok(pack.map(|pack| Branch([(height..height + 1, pack)].into_iter().collect())))
+    /// Whether a stored block of `height`, or the parent of one above it, has another hash than `block_hash`.
+    pub fn has_other_branch(&mut self, height: Height, block_hash: Hash) -> Result<bool> {
+        let has_other_parent = |child: &ArchivedBlock| Ok(child.finalized.block.header.parent_hash != block_hash);
+        Ok(self.find_block(height, |hash| hash != block_hash)?.is_some()
+            || self.find_copy(height + 1, has_other_parent)?.is_some())
     }
 
-    /// Extends `branch` down to `first_height`, from the store's last block if it is empty. Returns false if an ancestor
-    /// is missing.
-    pub fn trace_longest_branch(&mut self, first_height: Height) -> Result<bool> {
-        let (last_height, mut expected_hash) = match self.branch.get_first_height() {
-            Some(height) => (height - 1, self.read_parent_hash(height)?),
-            None => (self.find_last_height()?.unwrap_or(0), None),
-        };
-        if expected_hash.is_none() && !self.branch.is_empty() {
-            return Ok(false);
+    /// The first height, at most `height`, of a pack in that segment whose content does not match its name.
+    pub fn find_damaged_pack(&mut self, height: Height) -> Result<Option<Height>> {
+        for pack in self.store.list_references(&build_pack_directory(height))? {
+            if pack.first_height <= height && !self.load_pack(pack)? {
+                return Ok(Some(pack.first_height));
+            }
         }
-        for height in (first_height..=last_height).rev() {
-            let block = self.find_block(height, |hash| expected_hash.is_none_or(|expected| hash == expected))?;
-            let Some(((finalized, _), pack)) = block.zip(self.cached_pack) else { return Ok(false) };
-            expected_hash = Some(finalized.block.header.parent_hash);
-            self.branch.0.insert(height..height + 1, pack);
-        }
-        Ok(true)
+        Ok(None)
+    }
+
+    /// Adds the block to `branch`, and returns its parent's hash. `None` if the store has no intact copy.
+    pub fn select_block(&mut self, height: Height, block_hash: Hash) -> Result<Option<Hash>> {
+        let block = self.find_block(height, |hash| hash == block_hash)?;
+        let Some(((finalized, _), pack)) = block.zip(self.cached_pack) else { return Ok(None) };
+        self.branch.0.insert(height..height + 1, pack);
+        Ok(Some(finalized.block.header.parent_hash))
     }
 
     fn read_parent_hash(&mut self, height: Height) -> Result<Option<Hash>> {

@@ -13,20 +13,28 @@ const NODE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A key rotation after the stored header is unknown offline, so this bounds the age of an undetected one.
 const MAX_STORED_HEADER_AGE: Duration = Duration::from_hours(24);
 
-/// Returns the trusted header that confirms `certified`, with its source, as text. `contains_header` tells whether the
-/// caller has verified a header in the same history as `certified`.
+pub struct Confirmation {
+    /// The trusted header, with its source.
+    pub text: String,
+    pub is_from_nodes: bool,
+}
+
+/// `contains_header` tells whether the caller has verified a header in the same history as `certified`.
 pub fn confirm_header(
     network: &NetworkArguments,
     genesis: &Genesis,
     certified: &CertifiedHeader,
     contains_header: impl Fn(TrustedHeader) -> bool,
-) -> Result<String> {
+) -> Result<Confirmation> {
     // Nodes come first, because a trusted header confirms no later block.
     let mut node_failure = String::from("no node is listed");
     let mut has_nodes = false;
     if network.devnet.is_some() || !network.urls.is_empty() {
         match run_async(async { Ok(network.build_client(NODE_TIMEOUT)?.confirm_header(certified).await) }) {
-            Ok(Ok(header)) => return Ok(format!("{}, from the listed nodes", convert_header(&header))),
+            Ok(Ok(header)) => {
+                let text = format!("{}, from the listed nodes", convert_header(&header));
+                return Ok(Confirmation { text, is_from_nodes: true });
+            }
             Ok(Err(error)) if error.is_fatal() || matches!(error, ClientError::Proof(_)) => return Err(error.into()),
             Ok(Err(error)) => (node_failure, has_nodes) = (error.to_string(), true),
             Err(error) if error.downcast_ref().is_some_and(ClientError::is_fatal) => return Err(error),
@@ -41,12 +49,14 @@ pub fn confirm_header(
             && trusted.height < certified.header.height
             && let Some(header) = confirm_later_header(network, genesis, certified)?
         {
-            return Ok(format!(
-                "{trusted}, from --trusted-header, and {}, from the listed nodes",
-                convert_header(&header)
-            ));
+            let text =
+                format!("{trusted}, from --trusted-header, and {}, from the listed nodes", convert_header(&header));
+            return Ok(Confirmation { text, is_from_nodes: true });
         }
-        return Ok(format!("{trusted}, from --trusted-header ({node_failure})"));
+        return Ok(Confirmation {
+            text: format!("{trusted}, from --trusted-header ({node_failure})"),
+            is_from_nodes: false,
+        });
     }
     if let Some(trusted) = network.trusted_header {
         anyhow::bail!("it does not contain the trusted header {trusted}, and no node links the two: {node_failure}");
@@ -56,7 +66,7 @@ pub fn confirm_header(
             "a recent trusted header must confirm it ({node_failure}); give --node URL or --trusted-header HEIGHT:HASH"
         )
     })?;
-    Ok(format!("{}, from the client state", convert_header(&header)))
+    Ok(Confirmation { text: format!("{}, from the client state", convert_header(&header)), is_from_nodes: false })
 }
 
 /// Asks the nodes about a block whose own history contains the trusted header, which they may have pruned. Returns

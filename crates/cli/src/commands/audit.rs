@@ -10,11 +10,14 @@ use std::process::ExitCode;
 use std::sync::OnceLock;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use parking_lot::Mutex;
 use qledger_execution::Program;
+use qledger_storage::SEGMENT_HEIGHTS;
 use qledger_types::{CertifiedHeader, ChainTip, Genesis, Height, TrustedHeader};
+use rayon::prelude::*;
 
+use self::branch::Anchor;
 use self::checks::Audit;
 use self::progress::{Progress, RangeReport};
 use self::source::Source;
@@ -69,7 +72,9 @@ struct Auditor {
     failure: OnceLock<anyhow::Error>,
     /// The height of the first block that failed.
     failed_height: OnceLock<Height>,
-    branch: qledger_archive::Branch,
+    anchor: Anchor,
+    /// The packs of the anchor's ancestors. Tracing them reads each once more, so it is `None` until a second history shows.
+    branch: Option<qledger_archive::Branch>,
     /// 0, the heights of the checkpoints below the last height, and the last height.
     bounds: Vec<Height>,
     /// `arguments` omits that of the genesis while the audit starts above it.
@@ -80,9 +85,24 @@ pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
     let genesis = arguments.network.load_genesis()?;
     let chain_id = genesis.compute_chain_id();
     let mut source = Source::open(&arguments.source, chain_id)?;
-    let last_height = arguments.to_height.or(source.find_last_height()?).context("the archive holds no block")?;
-    let (last_height, branch) = branch::select_branch(&arguments, &genesis, &mut source, last_height)?
-        .unwrap_or((last_height, Default::default()));
+    let mut last_height = arguments.to_height.or(source.find_last_height()?).context("the archive holds no block")?;
+    let mut anchor = Anchor::from_trusted_header(arguments.network.trusted_header, &mut source)?;
+    // A data directory has one history, so it needs its anchor only at the end.
+    if matches!(source, Source::Store(_)) {
+        anchor.query_nodes(&arguments.network, &genesis, &mut source, last_height)?;
+    }
+    let mut branch = None;
+    if let Some(block) = anchor.block
+        && source.has_other_branch(block)?
+    {
+        ensure!(
+            arguments.to_height.is_none_or(|to_height| to_height <= block.height),
+            "the store has two histories, and one is proved up to height {}, expected --to-height {last_height}",
+            block.height
+        );
+        print_progress!("the store has two histories; auditing that of block {block}, and no later height");
+        (last_height, branch) = (last_height.min(block.height), Some(Default::default()));
+    }
     let from_height = arguments.from_height;
     ensure!(from_height <= last_height, "--from-height is {from_height}, above the last height {last_height}");
     let mut bounds = source.list_checkpoint_heights()?;
@@ -108,10 +128,11 @@ pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
         progress,
         failure: OnceLock::new(),
         failed_height: OnceLock::new(),
+        anchor,
         branch,
     };
     let (reports, trusted_header) =
-        auditor.audit_history(auditor.bounds.clone()).or_else(|error| auditor.audit_longest_branch(error))?;
+        auditor.audit_history(auditor.bounds.clone()).or_else(|error| auditor.audit_anchor_branch(error))?;
     let (start_height, last) = (reports[0].start_height, &reports[reports.len() - 1]);
     auditor.progress.remove_file()?;
 
@@ -136,37 +157,50 @@ impl Auditor {
     fn open_source(&self) -> Result<Source> {
         let mut source = Source::open(&self.arguments.source, self.genesis.compute_chain_id())?;
         if let Source::Store(listing) = &mut source {
-            listing.branch = self.branch.clone();
+            listing.branch = self.branch.clone().unwrap_or_default();
         }
         Ok(source)
     }
 
-    /// Returns `error` unless the store has both branches of a fork where it occurred.
-    fn audit_longest_branch(&mut self, error: anyhow::Error) -> Result<(Vec<RangeReport>, String)> {
-        let (Some(height), Source::Store(mut listing)) = (self.failed_height.take(), self.open_source()?) else {
-            return Err(error);
-        };
-        if !self.branch.is_empty() || !listing.has_conflict(height)? && !listing.has_conflict(height - 1)? {
-            return Err(error);
+    /// Repeats a failed audit on the anchor's ancestors. Returns `error` unless it occurred where the store has two histories.
+    fn audit_anchor_branch(&mut self, error: anyhow::Error) -> Result<(Vec<RangeReport>, String)> {
+        let (Some(failed_height), None) = (self.failed_height.take(), &self.branch) else { return Err(error) };
+        let mut source = self.open_source()?;
+        for height in [failed_height - 1, failed_height] {
+            if let Source::Store(_) = source
+                && let Some(header) = source.read_header(height)?
+                && source.has_other_branch(TrustedHeader { height, block_hash: header.compute_hash() })?
+            {
+                if height > self.anchor.get_height() {
+                    return Err(error.context(self.describe_conflict(height)));
+                }
+                print_progress!("the store has two histories at height {height}; auditing the proved one");
+                self.branch = Some(Default::default());
+                return self.audit_history(self.bounds.clone());
+            }
         }
-        print_progress!("the store has two histories at height {height}; auditing the longer one");
-        if !listing.trace_longest_branch(height)? {
-            return Err(error);
-        }
-        self.branch = listing.branch;
-        self.audit_history(self.bounds.clone())
+        Err(error)
     }
 
-    /// Extends a selected branch down to `start_height`, and forgets the passed ranges of any other.
+    fn describe_conflict(&self, height: Height) -> String {
+        let failure = self.anchor.describe_failure();
+        format!("the store has two histories at height {height}, and the listed nodes select neither {failure}")
+    }
+
+    /// Above the anchor, nothing selects one of two blocks.
+    fn check_unique_block(&self, source: &mut Source, height: Height) -> Result<()> {
+        ensure!(height <= self.anchor.get_height() || !source.has_conflict(height)?, self.describe_conflict(height));
+        Ok(())
+    }
+
+    /// Extends `branch` down to `start_height`, and forgets the passed ranges of any other.
     fn extend_branch(&mut self, start_height: Height) -> Result<()> {
-        let (false, Source::Store(mut listing)) = (self.branch.is_empty(), self.open_source()?) else { return Ok(()) };
-        ensure!(
-            listing.trace_longest_branch(start_height + 1)?,
-            "the audit FAILED at height {}: the block of the selected history is damaged or missing",
-            listing.branch.get_first_height().map_or(start_height, |height| height - 1)
-        );
-        self.branch = listing.branch.clone();
-        let mut source = Source::Store(listing);
+        let (Some(anchor), Some(_)) = (self.anchor.block, &self.branch) else { return Ok(()) };
+        let mut source = self.open_source()?;
+        source.trace_ancestors(anchor, start_height)?;
+        if let Source::Store(listing) = &source {
+            self.branch = Some(listing.branch.clone());
+        }
         self.progress
             .retain_ranges(|header| source.read_header(header.height).is_ok_and(|own| own.as_ref() == Some(header)));
         Ok(())
@@ -193,17 +227,6 @@ impl Auditor {
             }
         }
         let (last, last_height) = (&reports[reports.len() - 1].certified, bounds[bounds.len() - 1]);
-        // Every range can pass on an abandoned branch, whose confirmation would record a conflict with the network.
-        if self.branch.is_empty()
-            && self.trusted_header.is_none_or(|trusted| trusted.height != last_height)
-            && let Source::Store(mut listing) = self.open_source()?
-            && listing.has_conflict(last_height)?
-            && listing.trace_longest_branch(last_height)?
-        {
-            print_progress!("the store has two histories at height {last_height}; auditing the longer one");
-            self.branch = listing.branch;
-            return self.audit_history(self.bounds.clone());
-        }
         let trusted_header = self
             .confirm_tip(reports[0].start_height, last)
             .with_context(|| format!("the audit FAILED: block {last_height} is not confirmed as the network's"))?;
@@ -218,9 +241,7 @@ impl Auditor {
         let take_range = || queue.lock().next().filter(|_| self.failure.get().is_none());
         let run_job = || {
             while let Some(&[start_height, last_height]) = take_range() {
-                let resumed =
-                    self.progress.resume_range(start_height, last_height, self.arguments.network.trusted_header);
-                match resumed.map_or_else(|| self.audit_range(start_height, last_height), |report| Ok(Some(report))) {
+                match self.audit_range(start_height, last_height) {
                     Ok(Some(report)) => reports.lock().push(report),
                     Ok(None) => {
                         print_progress!(
@@ -254,6 +275,9 @@ impl Auditor {
     fn audit_range(&self, start_height: Height, last_height: Height) -> Result<Option<RangeReport>> {
         let (arguments, chain_id) = (&self.arguments, self.genesis.compute_chain_id());
         let mut source = self.open_source()?;
+        if let Some(report) = self.progress.resume_range(start_height, last_height, arguments.network.trusted_header) {
+            return self.check_unique_block(&mut source, last_height).map(|()| Some(report));
+        }
         let download_directory = (start_height > 0).then(tempfile::tempdir).transpose()?;
         let (start, checkpoint_path) = if let Some(directory) = &download_directory {
             let path = directory.path().join("checkpoint");
@@ -285,6 +309,9 @@ impl Auditor {
             check_height()
                 .inspect_err(|_| _ = self.failed_height.set(height))
                 .with_context(|| format!("the audit FAILED at height {height}"))?;
+            if height.is_multiple_of(SEGMENT_HEIGHTS) || height == last_height {
+                self.check_unique_block(&mut source, height)?;
+            }
             self.progress.add_heights(1);
         }
         let report = RangeReport::new(
@@ -296,28 +323,65 @@ impl Auditor {
         self.progress.record_range(&report).map(|()| Some(report))
     }
 
-    /// Confirms the last audited block, whose hash chain covers all earlier ones and the checkpoint of `start_height`.
-    fn confirm_tip(&self, start_height: Height, certified: &CertifiedHeader) -> Result<String> {
-        let (network, last_height) = (&self.arguments.network, certified.header.height);
-        let mut source = self.open_source()?;
-        let audited_heights = start_height..=last_height;
-        let mut contains_trusted =
-            network.trusted_header.is_some_and(|trusted| audited_heights.contains(&trusted.height));
-        if let Some(trusted) = network.trusted_header.filter(|trusted| trusted.height > last_height)
-            && source.read_header(trusted.height)?.is_some()
-        {
-            let mut actual = certified.header.compute_hash();
-            for height in last_height + 1..=trusted.height {
-                let child = source.read_header(height)?.filter(|child| child.parent_hash == actual);
-                actual =
-                    child.with_context(|| format!("block {height} is missing or has another parent"))?.compute_hash();
-            }
+    /// Returns whether an anchor descends from `last`, and fails if one descends from another block of that height.
+    fn link_to_anchor(&mut self, source: &mut Source, last: TrustedHeader) -> Result<bool> {
+        self.anchor.query_nodes(&self.arguments.network, &self.genesis, source, last.height)?;
+        let Some(anchor) = self.anchor.block else { return Ok(false) };
+        if anchor.height < last.height {
             ensure!(
-                actual == trusted.block_hash,
-                "the archive has block hash {actual}, expected the trusted header {trusted}"
+                !source.has_other_branch(anchor)?,
+                "the store has two histories, and one is proved only up to block {anchor}"
             );
-            contains_trusted = true;
+            return Ok(false);
         }
-        confirm_header(network, &self.genesis, certified, |_| contains_trusted)
+        if anchor.height > last.height {
+            print_progress!("following the parent hashes from height {} to {}", anchor.height, last.height);
+        }
+        if source.trace_ancestors(anchor, last.height)? != last.block_hash {
+            _ = self.failed_height.set(last.height);
+            bail!("it is not in the history of block {anchor}");
+        }
+        Ok(true)
+    }
+
+    /// Confirms the last audited block, whose hash chain covers all earlier ones and the checkpoint of `start_height`.
+    fn confirm_tip(&mut self, start_height: Height, certified: &CertifiedHeader) -> Result<String> {
+        let last = TrustedHeader { height: certified.header.height, block_hash: certified.header.compute_hash() };
+        let mut source = self.open_source()?;
+        let mut trusted = self.arguments.network.trusted_header.filter(|trusted| trusted.height >= start_height);
+        if let Some(later) =
+            trusted.take_if(|trusted| trusted.height > last.height && self.anchor.block != Some(*trusted))
+            && let Some(actual) = source.read_header(later.height)?.map(|header| header.compute_hash())
+        {
+            ensure!(
+                actual == later.block_hash,
+                "the archive has block hash {actual}, expected the trusted header {later}"
+            );
+        }
+        // In a store, this comes first: the confirmation of its abandoned branch would record a conflict with the network.
+        let is_linked_first = matches!(source, Source::Store(_)) || self.anchor.get_height() >= last.height;
+        let mut is_linked = is_linked_first && self.link_to_anchor(&mut source, last)?;
+        let confirmation = confirm_header(&self.arguments.network, &self.genesis, certified, |_| trusted.is_some())?;
+        if !is_linked_first && confirmation.is_from_nodes {
+            is_linked = self.link_to_anchor(&mut source, last)?;
+        }
+        if !is_linked {
+            print_progress!(
+                "warning: heights {} to {} have only their certificates, and no hash chain to a proved header {}",
+                self.anchor.get_height().max(start_height) + 1,
+                last.height,
+                self.anchor.describe_failure()
+            );
+            // An abandoned branch has certificates too, and the kept one may end below the audited heights.
+            let segments = self.anchor.get_height() / SEGMENT_HEIGHTS + 1..=start_height / SEGMENT_HEIGHTS;
+            segments.into_par_iter().try_for_each_init(
+                || self.open_source(),
+                |source, segment| {
+                    let source = source.as_mut().map_err(|error| anyhow!("{error:#}"))?;
+                    self.check_unique_block(source, segment * SEGMENT_HEIGHTS)
+                },
+            )?;
+        }
+        Ok(confirmation.text)
     }
 }

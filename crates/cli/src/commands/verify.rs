@@ -56,6 +56,7 @@ fn confirm_proof(
         let mut headers = headers.filter(|header| header.height < certified.header.height).chain([&certified.header]);
         headers.any(|header| (header.height, header.compute_hash()) == (trusted.height, trusted.block_hash))
     })
+    .map(|confirmation| confirmation.text)
 }
 
 /// Like [`confirm_proof`], for the result in the certificate. A block's hash commits neither to its own result nor to
@@ -72,7 +73,7 @@ fn confirm_result(
             .is_ok_and(|membership| membership.compute_hash() == header.next_membership_hash)
     };
     if network.trusted_header.is_some_and(|trusted| trusted.height == header.height) && !names_voters() {
-        return confirm_header(network, genesis, certified, |_| false).context(
+        return confirm_header(network, genesis, certified, |_| false).map(|confirmation| confirmation.text).context(
             "the header does not name the proof's signers: the proof is forged, or its block changed the membership",
         );
     }

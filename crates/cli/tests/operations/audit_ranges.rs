@@ -195,3 +195,15 @@ fn test_bug_917_damaged_checkpoints_fail_no_audit_of_intact_blocks() {
         assert!(output.contains("passed: heights 1 to 64,"), "{output}");
     }
 }
+
+#[test]
+fn test_bug_1054_range_of_this_run_is_not_reported_as_one_of_an_earlier_run() {
+    let archive = TestArchive::create(1);
+    fs::write(&archive.list_objects("state/000000000048")[0], "damaged").unwrap();
+    // Every range passes before the confirmation fails, so the progress file remains.
+    let command = archive.build_command(0, "--from-height 17 --progress-file progress");
+    let run_audit = || archive.workspace.assert_failure(&command, 1, "block 64 is not confirmed");
+    let output = run_audit();
+    assert!(!output.contains("in an earlier run"), "{output}");
+    assert!(run_audit().contains("heights 17 to 32 passed in an earlier run"));
+}

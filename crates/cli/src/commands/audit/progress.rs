@@ -31,6 +31,9 @@ pub struct RangeReport {
     pub rejected_count: usize,
     pub supply: u128,
     pub account_count: u64,
+    /// False once it is loaded from the file.
+    #[borsh(skip)]
+    is_of_this_run: bool,
 }
 
 impl RangeReport {
@@ -52,6 +55,7 @@ impl RangeReport {
             rejected_count: audit.rejected_count,
             supply: audit.state.compute_supply()?,
             account_count: audit.state.get_summary().account_count,
+            is_of_this_run: true,
         })
     }
 }
@@ -136,7 +140,9 @@ impl Progress {
                 && trusted.is_none_or(|trusted| report.trusted_header == Some((trusted.height, trusted.block_hash)))
         };
         let report = self.file.lock().reports.iter().find(is_match)?.clone();
-        print_progress!("heights {} to {last_height} passed in an earlier run", start_height + 1);
+        if !report.is_of_this_run {
+            print_progress!("heights {} to {last_height} passed in an earlier run", start_height + 1);
+        }
         self.add_heights(last_height - start_height);
         Some(report)
     }

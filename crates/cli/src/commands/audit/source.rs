@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use qledger_archive::{ArchiveConfig, ArchiveListing};
 use qledger_registry::build_tip;
 use qledger_storage::{Archive, Head};
-use qledger_types::{Batch, CertifiedHeader, ChainTip, FinalizedBlock, Hash, Header, Height};
+use qledger_types::{Batch, CertifiedHeader, ChainTip, FinalizedBlock, Hash, Header, Height, TrustedHeader};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -95,6 +95,44 @@ impl Source {
             Self::Store(listing) => listing.read_block(height)?.map(|(finalized, _)| finalized),
         };
         Ok(finalized.map(|finalized| finalized.block.header.clone()))
+    }
+
+    /// Returns the parent of `block`, or `None` if the source lacks it. Later reads of that height return this block.
+    pub fn select_block(&mut self, block: TrustedHeader) -> Result<Option<TrustedHeader>> {
+        let TrustedHeader { height, block_hash } = block;
+        let parent_hash = match self {
+            Self::Store(listing) => listing.select_block(height, block_hash)?,
+            Self::DataDirectory { .. } => self
+                .read_header(height)?
+                .filter(|header| header.compute_hash() == block_hash)
+                .map(|header| header.parent_hash),
+        };
+        Ok(parent_hash.map(|block_hash| TrustedHeader { height: height - 1, block_hash }))
+    }
+
+    /// Selects `anchor` and its ancestors above `height`. Returns the hash of its ancestor at `height`.
+    pub fn trace_ancestors(&mut self, anchor: TrustedHeader, height: Height) -> Result<Hash> {
+        let mut block = anchor;
+        while block.height > height {
+            block = self.select_block(block)?.with_context(|| {
+                format!(
+                    "the audit FAILED at height {}: the ancestor of block {anchor} is damaged or missing",
+                    block.height
+                )
+            })?;
+        }
+        Ok(block.block_hash)
+    }
+
+    /// Whether the source also has a history without `block`.
+    pub fn has_other_branch(&mut self, block: TrustedHeader) -> Result<bool> {
+        let Self::Store(listing) = self else { return Ok(false) };
+        listing.has_other_branch(block.height, block.block_hash)
+    }
+
+    pub fn has_conflict(&mut self, height: Height) -> Result<bool> {
+        let Self::Store(listing) = self else { return Ok(false) };
+        listing.has_conflict(height)
     }
 
     pub fn wait_for_block(&mut self, height: Height, timeout: Duration) -> Result<(FinalizedBlock, Vec<Arc<Batch>>)> {
