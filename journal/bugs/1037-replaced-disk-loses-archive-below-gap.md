@@ -1,4 +1,4 @@
-# Bug 1037: a node with a replaced disk does not recover its archive below a gap (open)
+# Bug 1037: a node with a replaced disk does not recover its archive below a gap
 
 A model tester found it. Its second case remains from [bug 842](842-restore-hides-unfinished-volume.md).
 
@@ -14,9 +14,19 @@ Each case showed in 2 of 2 runs, 100 s after the node voted again with an empty 
 `certify_block` in `crates/node/src/archive.rs` returns `Ambiguous` once a third of the stake has changed keys, so `advance_candidate` adopts no volume (AR12).
 For an unfinished volume, `BlockImport::find_block` accepts only a hash link, and no certificate (AR14).
 
-**Why it is open.** It was found too late to test a fix, and none was tried.
+**Fix.** If the store's blocks end inside a gap, AR14 starts at the highest one that it can prove (`gap_proof.rs`). Hashes link the rest.
+A conclusive certificate proves its own block. After a rotation, the node collects the votes of keys that are still current, down the hash chain.
+Its own vote, or those of a third of the current stake, prove the parent of the lowest of those blocks: an honest validator votes only for a child of a finalized block.
 
-**Fix to try.** Let AR14 accept a conclusive certificate, as AR12 does. Use the headers of the stored transitions as links, or a trusted header below the gap.
-A shared store or a backup should avoid the bug (not run).
+**Options** (by reading). The stored transitions are above the gap, so they link nothing below it. A trusted header would be a manual step.
+A catalog that the node signs would cover the open cases, but needs a new message at the remote signer, and does not help existing stores.
 
-**Test.** `testing/regressions/test_bug_1037_*.py` has both cases. It is extended, and marked as expected to fail.
+**Cost** (counted). Every 10 minutes, each gap causes about three listings, and up to 256 blocks are verified.
+
+**Test.** `testing/regressions/test_bug_1037_*.py` (extended) has both cases.
+
+## Open
+
+A vote does not prove that its own block was finalized. So after such a rotation the last block below the gap stays unavailable, or the last few if the node's vote is not in their certificates.
+If the node's own key and two thirds of the stake have changed, all heights below the gap do: former keys could have written everything that the store holds there.
+The case `rotation-of-all-keys` is marked as expected to fail.

@@ -13,13 +13,16 @@ NODE = 3
 
 
 @pytest.mark.extended("takes about two minutes")
-@mark_known_bug(1037)
 @pytest.mark.parametrize(
-    ("has_rotation", "volume_heights", "uploaded_height"),
-    [pytest.param(True, 64, 256, id="key-rotation"), pytest.param(False, 256, 448, id="unfinished-volume")],
+    ("rotated_indexes", "volume_heights", "uploaded_height"),
+    [
+        pytest.param([0], 64, 256, id="key-rotation"),
+        pytest.param([], 256, 448, id="unfinished-volume"),
+        pytest.param([0, 1, 2, NODE], 64, 256, id="rotation-of-all-keys", marks=mark_known_bug(1037)),
+    ],
 )
 def test_bug_1037_node_with_a_replaced_disk_serves_its_archive_below_a_gap(
-    has_rotation: bool, volume_heights: int, uploaded_height: int
+    rotated_indexes: list[int], volume_heights: int, uploaded_height: int
 ) -> None:
     with Cluster(interval_ms=50, account_count=16) as cluster:
 
@@ -36,10 +39,11 @@ def test_bug_1037_node_with_a_replaced_disk_serves_its_archive_below_a_gap(
         wait_for_value(lambda: not list_unserved_heights())
         cluster.kill_processes(NODE)
         cluster.wait_for_pruning(cluster.get_height(0) + 100, 0, 1, 2)
-        if has_rotation:
+        if rotated_indexes:
             cluster.start_nodes(NODE)
             cluster.wait_until_voting(NODE)
-            rotate_validator_key(cluster, 0)
+            for index in rotated_indexes:
+                rotate_validator_key(cluster, index)
             cluster.wait_for_blocks(NODE, 150)
             wait_for_value(lambda: not list_unserved_heights())
             cluster.kill_processes(NODE)

@@ -9,15 +9,14 @@ import pytest
 from cluster import Cluster
 from cluster_operations import build_archive_settings
 from polling import poll_until, wait_for_value
-from regression import check_regression, mark_known_bug
 
 ARCHIVE_INDEXES, PRUNING_INDEXES = (2, 3), (0, 1)
 
 
-@mark_known_bug(1046)
 @pytest.mark.extended("takes over two minutes, and mounts a tmpfs")
 @pytest.mark.skipif(os.geteuid() != 0, reason="mounting a tmpfs requires root")
-def test_bug_1046_disk_replacement_with_a_full_store_keeps_the_history():
+@pytest.mark.parametrize("other_metrics", [[], ["missing_blocks", "incomplete_blocks"]], ids=["gauge", "backfill"])
+def test_bug_1046_disk_replacement_with_a_full_store_keeps_the_history(other_metrics):
     with Cluster(interval_ms=100) as cluster:
         store = cluster.directory / "store"
         cluster.configure_nodes({"storage.checkpoint_interval": 4})
@@ -27,7 +26,8 @@ def test_bug_1046_disk_replacement_with_a_full_store_keeps_the_history():
         cluster.resources.callback(subprocess.run, ["umount", "--lazy", store])
         cluster.start_network()
         cluster.wait_for_pruning(64, *ARCHIVE_INDEXES)
-        (store / "padding").write_bytes(bytes(shutil.disk_usage(store).free))
+        with pytest.raises(OSError, match="No space left"):
+            (store / "padding").write_bytes(bytes(shutil.disk_usage(store).total))
         cluster.start_load("--rate=2000 --seconds=60 --threads=1", cluster.indexes)
         cluster.processes["bench"].wait(200)
         height = cluster.get_height(0)
@@ -36,8 +36,8 @@ def test_bug_1046_disk_replacement_with_a_full_store_keeps_the_history():
             shutil.rmtree(cluster.get_data_directory(index))
             cluster.start_nodes(index)
             cluster.wait_until_voting(index)
-            # Omits the additional conditions of docs/storage.md for a node with an archive store.
-            wait_for_value(lambda index=index: cluster.get_metric(index, "payment_ids_missing") == 0)
+            for name in ["payment_ids_missing", *other_metrics]:
+                wait_for_value(lambda index=index, name=name: cluster.get_metric(index, name) == 0)
         (store / "padding").unlink()
 
         def get_uploaded_height():
@@ -45,5 +45,4 @@ def test_bug_1046_disk_replacement_with_a_full_store_keeps_the_history():
 
         poll_until(lambda: get_uploaded_height() >= height, 45)
         result = cluster.try_command(f"audit store --to-height={height} --wait=0")
-        with check_regression():
-            assert result.returncode == 0, result.stderr
+        assert result.returncode == 0, result.stderr

@@ -1,6 +1,7 @@
 //! Copies blocks and batches that the node lacks from the store's packs to its ledger (AR14). The segments of an
 //! unfinished volume are in no catalog of the store, and the peers may have pruned them.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -9,6 +10,7 @@ use qledger_storage::{ArchivedBlock, Ledger, RemoteHistory, SEGMENT_HEIGHTS, com
 use qledger_types::{Hash, Height};
 use rangemap::RangeSet;
 
+use crate::gap_proof::find_proved_value;
 use crate::history::ArchivedHistory;
 use crate::listing::ArchiveListing;
 use crate::store::wait_for_future;
@@ -22,6 +24,8 @@ pub struct BlockImport {
     /// The heights whose block, and whose batches, are not looked up again before `retry_time`.
     tried_blocks: RangeSet<Height>,
     tried_batches: RangeSet<Height>,
+    /// The same, for the search of a block inside a gap.
+    tried_gaps: RangeSet<Height>,
     retry_time: Instant,
     /// The last height of a payment gap that the store did not supply, and when to look it up again.
     payment_retry: Option<(Height, Instant)>,
@@ -37,6 +41,7 @@ impl BlockImport {
             listing: ArchiveListing::new(Arc::clone(&archive.store), chain_id),
             tried_blocks: RangeSet::new(),
             tried_batches: RangeSet::new(),
+            tried_gaps: RangeSet::new(),
             retry_time: Instant::now(),
             payment_retry: None,
             old_heights: RangeSet::new(),
@@ -45,16 +50,18 @@ impl BlockImport {
     }
 
     /// Imports one block or its batches. Returns their length, or `None` if there is nothing to do now.
+    /// From `first_certifiable_height` on, certificates can replace a hash link.
     pub fn run_step(
         &mut self,
         archive: &ArchivedHistory,
         ledger: &Ledger,
         check: &SignatureCheck,
         needs_whole_history: bool,
+        first_certifiable_height: Height,
     ) -> Result<Option<usize>> {
         if Instant::now() >= self.retry_time {
             self.retry_time = Instant::now() + RETRY_INTERVAL;
-            (self.tried_blocks, self.tried_batches) = Default::default();
+            (self.tried_blocks, self.tried_batches, self.tried_gaps) = Default::default();
         }
         // Without catalogs, the store's whole history would be on the disk at once.
         self.old_heights = &self.old_heights & &ledger.list_stored_heights();
@@ -62,6 +69,10 @@ impl BlockImport {
         if needs_whole_history || old_count < archive.get_volume_heights() {
             for gap in ledger.list_insertable_gaps().into_iter().rev() {
                 if let Some(byte_count) = self.import_block(archive, ledger, check, *gap.end())? {
+                    return Ok(Some(byte_count));
+                }
+                let heights = first_certifiable_height.max(*gap.start())..=*gap.end();
+                if let Some(byte_count) = self.import_unlinked_block(archive, ledger, check, heights)? {
                     return Ok(Some(byte_count));
                 }
             }
@@ -102,6 +113,26 @@ impl BlockImport {
             return Ok(Some(block));
         }
         self.listing.find_copy(height, |block| Ok(ledger.is_block_linked(&block.finalized)?))
+    }
+
+    fn import_unlinked_block(
+        &mut self,
+        archive: &ArchivedHistory,
+        ledger: &Ledger,
+        check: &SignatureCheck,
+        heights: RangeInclusive<Height>,
+    ) -> Result<Option<usize>> {
+        if heights.is_empty() || self.tried_gaps.contains(heights.end()) {
+            return Ok(None);
+        }
+        self.tried_gaps.insert(*heights.end()..heights.end() + 1);
+        let found = find_proved_value(&mut self.listing, ledger, check, heights);
+        let Some((height, value)) = found.inspect_err(|_| self.retry_time = Instant::now() + ERROR_RETRY_INTERVAL)?
+        else {
+            return Ok(None);
+        };
+        ledger.record_finalized_value(height, value);
+        self.import_block(archive, ledger, check, height)
     }
 
     fn import_block(

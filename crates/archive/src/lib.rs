@@ -7,6 +7,7 @@ mod block_import;
 mod catalog;
 mod config;
 mod format;
+mod gap_proof;
 mod history;
 mod index_tree;
 mod listing;

@@ -56,7 +56,7 @@ pub struct VolumeRecovery {
     /// The heights that a catalog of the store has released.
     released_heights: RangeSet<Height>,
     /// The last height of another branch in the store. Up to it, a certificate does not identify the ledger's branch.
-    fork_height: Height,
+    pub fork_height: Height,
 }
 
 fn list_missing_heights(archive: &ArchivedHistory, ledger: &Ledger) -> RangeSet<Height> {

@@ -52,6 +52,16 @@ impl Drop for UploaderHandle {
     }
 }
 
+/// Backfill cannot fetch a block's batches until its search ends, so the search must not wait for that block's upload.
+fn continue_parent_searches(ledger: &Ledger) -> Result<bool> {
+    let deadline = Instant::now() + RECOVERY_STEP_DURATION;
+    let mut result = Ok(false);
+    for height in ledger.list_archived_parent_searches().into_iter().take_while(|_| Instant::now() < deadline) {
+        result = ledger.search_archived_parents(height).map_err(Into::into).and(result);
+    }
+    result
+}
+
 pub struct Uploader {
     archive: Arc<ArchivedHistory>,
     /// Weak, so that an idle uploader keeps no replaced ledger in memory.
@@ -191,6 +201,7 @@ impl Uploader {
         let results = [
             self.recover_catalog(&ledger),
             self.import_payment_ids(&ledger),
+            continue_parent_searches(&ledger),
             self.check_old_gaps(&ledger),
             self.complete_volume(&ledger),
             self.upload_due_checkpoint(&ledger, &archive.get_catalog()),
@@ -214,10 +225,12 @@ impl Uploader {
             let (archive, check, start_time) = (&self.archive, &self.signature_check, Instant::now());
             let byte_count =
                 match self.recovery.run_step(archive, ledger, check, needs_whole_history, is_backfilling)? {
-                    None => self
-                        .import
-                        .run_step(archive, ledger, check, needs_whole_history)?
-                        .inspect(|_| self.is_importing = true),
+                    None => {
+                        let first_height = if is_backfilling { Height::MAX } else { self.recovery.fork_height + 1 };
+                        let imported =
+                            self.import.run_step(archive, ledger, check, needs_whole_history, first_height)?;
+                        imported.inspect(|_| self.is_importing = true)
+                    }
                     byte_count => byte_count,
                 };
             let Some(byte_count) = byte_count else { break };

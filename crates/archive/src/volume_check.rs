@@ -22,8 +22,10 @@ const MAX_VOLUME_HEIGHTS: u64 = 1 << 24;
 pub enum Certification {
     /// The certificate or the signature of a batch is invalid.
     Invalid,
-    /// A fork's abandoned branch or a history of former keys can have such a certificate too.
+    /// A fork's abandoned branch can have such a certificate too.
     Ambiguous,
+    /// A history of former keys can have such a certificate too.
+    FormerKeys,
     /// The certificate alone proves that the block is in the ledger's chain.
     Conclusive,
 }

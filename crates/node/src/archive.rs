@@ -47,7 +47,8 @@ fn certify_block(ledger: &Ledger, block: &ArchivedBlock, fork_height: Height) ->
         && batch_headers.all(|header| header.is_signed_by(&header.signer, &verifier));
     Ok(match is_valid {
         false => Certification::Invalid,
-        true if header.height <= fork_height || has_former_keys(&membership, current) => Certification::Ambiguous,
+        true if header.height <= fork_height => Certification::Ambiguous,
+        true if has_former_keys(&membership, current) => Certification::FormerKeys,
         true => Certification::Conclusive,
     })
 }

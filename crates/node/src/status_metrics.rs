@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::path::Path;
+use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
@@ -12,6 +13,7 @@ use prometheus_client::registry::Registry;
 use qledger_api::{Assessment, NodeHandle, assess_node};
 use qledger_quorum::{Voter, evaluate_quorum};
 use qledger_replica::{NodeState, ReplicaStatus, VotingError};
+use qledger_storage::{Ledger, RemoteHistory, SEGMENT_HEIGHTS};
 
 use crate::metrics::{register_metric, render_registry};
 use crate::node::Node;
@@ -89,11 +91,14 @@ pub fn render_status(node: &Node) -> String {
     add_disk_gauges(&mut scrape, &node.config.data_dir);
     // A ledger knows only of the gaps below its head.
     let has_gap = !assessed.is_some_and(|(_, status)| status.is_caught_up)
-        || node.get_ledger().is_none_or(|ledger| ledger.get_payment_gap_duration().is_some());
+        || node
+            .get_ledger()
+            .is_none_or(|ledger| ledger.get_payment_gap_duration().is_some() || lacks_history(node, &ledger));
     scrape.add_gauge("standby", "1 while the signer serves another node", node.is_standby().into());
     // A standby has no peers and admits no payments. 1 would alert, and 0 would claim that it holds the payment ids.
     if !node.is_standby() {
-        scrape.add_gauge("payment_ids_missing", "1 while payment ids of the last day may be missing", has_gap.into());
+        let help = "1 while payment ids of the last day, or an archive's blocks or transactions, may be missing";
+        scrape.add_gauge("payment_ids_missing", help, has_gap.into());
     }
     if let Some(ledger) = node.get_ledger() {
         let storage = ledger.get_statistics();
@@ -133,6 +138,25 @@ pub fn render_status(node: &Node) -> String {
     scrape.add_counter("network_connections", "Connections established", network.established_connections);
     scrape.add_counter("network_failed_handshakes", "Handshakes that failed", network.failed_handshakes);
     render_registry(&scrape.0)
+}
+
+/// Whether a node that archives lacks blocks or batches, so that another node's disk may hold their only copy.
+fn lacks_history(node: &Node, ledger: &Ledger) -> bool {
+    if !node.config.archive && node.archive.is_none() {
+        return false;
+    }
+    // Backfill turns a missing block into an incomplete one, so the gaps are read first.
+    let archived = node.archive.as_ref().map(|archive| archive.history.list_heights()).unwrap_or_default();
+    let tip = Arc::clone(&ledger.get_head().tip);
+    let lacks_block = if node.config.archive {
+        (&ledger.list_stored_heights() | &archived).gaps(&(1..tip.height + 1)).next().is_some()
+    } else {
+        ledger.get_statistics().unfetched_block_count > 0
+    };
+    // An observer gets every new block before its batches, so under load it always lacks some that validators have.
+    let is_validator = tip.registry.membership.find_by_key(&node.key.get_public_key()).is_some();
+    let last_height = if is_validator { tip.height } else { tip.height.saturating_sub(SEGMENT_HEIGHTS) };
+    lacks_block || ledger.list_incomplete_heights().first().is_some_and(|heights| heights.start <= last_height)
 }
 
 fn add_disk_gauges(scrape: &mut Scrape, data_directory: &Path) {

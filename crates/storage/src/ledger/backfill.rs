@@ -116,6 +116,11 @@ impl Ledger {
         Ok(Some(value))
     }
 
+    /// Lets [`Self::insert_block`] store a block inside a gap. The caller has proved that this chain finalized `value`.
+    pub fn record_finalized_value(&self, height: Height, value: Value) {
+        self.shared.archived_values.lock().insert(height, value);
+    }
+
     /// Stores the last block of a gap, after checking it against its neighbours. The caller verifies the certificate's
     /// signatures.
     pub fn insert_block(&self, finalized: &FinalizedBlock) -> Result<()> {

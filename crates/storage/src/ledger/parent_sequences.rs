@@ -23,6 +23,19 @@ fn list_cut_sequences(block: &Block) -> Vec<(ValidatorId, u64)> {
 }
 
 impl Ledger {
+    /// The blocks whose search has stopped at an archived height, ascending.
+    pub fn list_archived_parent_searches(&self) -> Vec<Height> {
+        let Some(archive) = self.shared.stores.archive.get() else { return Vec::new() };
+        let (archived, blocks) = (archive.list_heights(), &self.shared.stores.blocks);
+        let mut searches = self.shared.parent_searches.lock();
+        searches.retain(|height, _| blocks.has_block(*height) && !blocks.has_manifest(*height));
+        searches
+            .iter()
+            .filter(|(_, search)| archived.contains(&search.next_height))
+            .map(|(height, _)| *height)
+            .collect()
+    }
+
     /// Continues the search for the block at `height` in the archive, which backfill itself does not read.
     pub fn search_archived_parents(&self, height: Height) -> Result<()> {
         if self.shared.stores.blocks.has_manifest(height) {
