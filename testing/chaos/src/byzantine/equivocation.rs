@@ -85,6 +85,9 @@ struct Attacker {
     identity: Identity,
     record_file: File,
     is_signalled: bool,
+    finalized_height: Height,
+    /// Withheld until its parent is finalized (C7), because its slot can then become the attacked one.
+    early_proposal: Option<Message>,
     /// The parent of the attacked height.
     parent: Option<Arc<ChainTip>>,
     /// The hash of the first block and the proposal of the second, on the proposer.
@@ -102,6 +105,8 @@ impl Equivocator {
             identity,
             record_file: File::create(node_directory.join(RECORD_FILE_NAME))?,
             is_signalled: false,
+            finalized_height: 0,
+            early_proposal: None,
             parent: None,
             second_proposal: None,
             is_revealed: false,
@@ -164,6 +169,7 @@ impl Attacker {
 
     fn rewrite_effect(&mut self, effect: Effect, effects: &mut Vec<Effect>) {
         match effect {
+            Effect::Broadcast(message) if self.is_early_proposal(&message) => self.early_proposal = Some(message),
             Effect::Broadcast(message) if self.is_in_attacked_slot(&message) => {
                 self.send_by_side(&self.list_peers(), &message, effects);
             }
@@ -174,9 +180,16 @@ impl Attacker {
             Effect::Commit { ref finalized, ref tip } => {
                 self.follow_commit(finalized, tip, effects);
                 effects.push(effect);
+                if let Some(message) = self.early_proposal.take() {
+                    self.rewrite_effect(Effect::Broadcast(message), effects);
+                }
             }
             effect => effects.push(effect),
         }
+    }
+
+    fn is_early_proposal(&self, message: &Message) -> bool {
+        matches!(message, Message::Proposal { proposal, .. } if proposal.height == self.finalized_height + 2)
     }
 
     fn is_in_attacked_slot(&self, message: &Message) -> bool {
@@ -188,9 +201,12 @@ impl Attacker {
         round == 0 && Some(height) == self.get_attacked_height()
     }
 
-    /// Sends each recipient its side's proposal. The replica's own votes are withheld.
+    /// Sends each recipient its side's proposal. The replica's own votes and relayed proposals are withheld.
     fn send_by_side(&mut self, recipients: &[(PublicKey, bool)], first: &Message, effects: &mut Vec<Effect>) {
         let Message::Proposal { proposal, block, .. } = first else { return };
+        if proposal.proposer != self.identity.validator {
+            return;
+        }
         if self.second_proposal.is_none() {
             self.second_proposal = Some((proposal.block_hash, self.build_second_proposal(proposal, block)));
         }
@@ -226,6 +242,7 @@ impl Attacker {
     }
 
     fn follow_commit(&mut self, finalized: &FinalizedBlock, tip: &Arc<ChainTip>, effects: &mut Vec<Effect>) {
+        self.finalized_height = tip.height;
         let is_proposer_byzantine = self.plan.byzantine.contains(&select_proposer(&tip.registry, tip.height + 1, 0));
         let Some(attacked_height) = self.get_attacked_height() else {
             self.is_signalled |= finalized.outputs.get_receipts().iter().any(|receipt| receipt.amount == SIGNAL_AMOUNT);
