@@ -20,7 +20,9 @@ def test_bug_518_old_payment_is_shown_within_the_timeout():
         order = f"--from=0 --reference={uuid.uuid4()}"
         transfer = f"transfer {order} --to=1 --amount=5 --created-at={format_current_time()}"
         cluster.run_command(transfer)
-        cluster.wait_for_blocks(1, 1000)
+        # On a loaded machine, 1,000 blocks take longer than one set-up timeout.
+        for _ in range(4):
+            cluster.wait_for_blocks(1, 250)
         rotate_validator_key(cluster, 0)
         cluster.wait_for_blocks(0, 20)
         nodes = [

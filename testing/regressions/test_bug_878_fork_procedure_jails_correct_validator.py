@@ -56,18 +56,18 @@ def build_fork_with_pending_proposal(cluster):
     return abandoned_height
 
 
-@pytest.mark.extended("takes up to eight minutes")
-def test_bug_878_fork_procedure_convicts_no_correct_validator():
-    for _ in range(ATTEMPT_COUNT):
-        with Cluster(interval_ms=100) as cluster:
-            # A larger stake makes validator 3 the proposer more often.
-            for validator, stake in zip(cluster.genesis["validators"], (40, 20, 11, 29), strict=True):
-                validator["stake"] = stake * 10_000
-            cluster.write_genesis()
-            abandoned_height = build_fork_with_pending_proposal(cluster)
-            cluster.stop_processes(*cluster.indexes)
-            cluster.configure_nodes({"replica.resolved_fork_height": abandoned_height})
-            shutil.rmtree(cluster.get_data_directory(3))
-            cluster.start_nodes(*cluster.indexes)
-            cluster.wait_for_height(abandoned_height + 10, 3)
-            assert 3 not in [offender for offender, _, _ in list_evidence(cluster, 0)]
+@pytest.mark.extended("takes over a minute per attempt")
+@pytest.mark.parametrize("attempt_index", range(ATTEMPT_COUNT))
+def test_bug_878_fork_procedure_convicts_no_correct_validator(attempt_index):
+    with Cluster(interval_ms=100) as cluster:
+        # A larger stake makes validator 3 the proposer more often.
+        for validator, stake in zip(cluster.genesis["validators"], (40, 20, 11, 29), strict=True):
+            validator["stake"] = stake * 10_000
+        cluster.write_genesis()
+        abandoned_height = build_fork_with_pending_proposal(cluster)
+        cluster.stop_processes(*cluster.indexes)
+        cluster.configure_nodes({"replica.resolved_fork_height": abandoned_height})
+        shutil.rmtree(cluster.get_data_directory(3))
+        cluster.start_nodes(*cluster.indexes)
+        cluster.wait_for_height(abandoned_height + 10, 3)
+        assert 3 not in [offender for offender, _, _ in list_evidence(cluster, 0)]
