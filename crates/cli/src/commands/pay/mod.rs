@@ -10,6 +10,7 @@ mod location;
 mod markers;
 mod matching;
 mod numbering;
+mod occurrences;
 mod other_versions;
 mod replacement;
 mod report;

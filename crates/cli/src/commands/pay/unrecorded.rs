@@ -8,10 +8,11 @@ use anyhow::{Context, Result, bail};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use qledger_client::{CheckOptions, Payment, PaymentWindow, SentPayments, TransactionOutcome};
 use qledger_schema::ReceiptView;
-use qledger_types::{AccountId, Height, Receipt, Reference, TransactionKind};
+use qledger_types::{AccountId, Height, Receipt, Reference, TransactionId, TransactionKind};
 
 use super::attempt::Attempt;
 use super::batch::{MAX_GENERATIONS, Order, Registration, RowId};
+use super::occurrences::OccurrenceSearch;
 use super::sender::Sender;
 use crate::output::print_progress;
 
@@ -105,20 +106,22 @@ impl Sender {
     ) -> Result<Option<RowId>> {
         let (rows, matches) = (self.get_rows(), self.match_rows()?);
         let mut senders = BTreeSet::from_iter(rows.iter().map(|row| row.from));
-        {
+        let unpaid_rows = {
             let journal = self.journal.lock();
             let first_rows: HashSet<_> = journal.get_first_attempts().iter().map(Attempt::get_row).collect();
             let is_unpaid =
                 |index: Option<usize>| index.is_none_or(|index| !journal.get_attempts()[index].is_settled());
-            if adds_rows && !rows.iter().zip(matches).any(|(row, index)| !first_rows.contains(row) && is_unpaid(index))
-            {
+            let unpaid_rows =
+                Vec::from_iter(rows.iter().zip(matches).filter_map(|(row, index)| is_unpaid(index).then_some(*row)));
+            if adds_rows && unpaid_rows.iter().all(|row| first_rows.contains(row)) {
                 return Ok(None);
             }
             senders.extend(journal.get_attempts().iter().map(|attempt| attempt.get_row().from));
-        }
+            unpaid_rows
+        };
         let window = self.client.get_window()?;
         let scanned_rows =
-            self.scan_paid_rows(after_height.max(window.upgrade_height), window.height, &senders).await?;
+            self.scan_paid_rows(after_height.max(window.upgrade_height), window.height, &senders, &unpaid_rows).await?;
         self.find_row_of_batch(registration, scanned_rows).await
     }
 
@@ -135,12 +138,13 @@ impl Sender {
 
     /// For each sender but `known_senders`, one row with this batch id that it has paid in these heights. It reads every
     /// block, because the ledger indexes a transfer only by its two accounts. Only blocks show rejections, so it also
-    /// returns the result of [`Self::list_paid_equal_rows`], for any sender.
+    /// returns the result of [`Self::list_paid_equal_rows`], and the paid rows of an [`OccurrenceSearch`], for any sender.
     async fn scan_paid_rows(
         &self,
         after_height: Height,
         last_height: Height,
         known_senders: &BTreeSet<AccountId>,
+        unpaid_rows: &[RowId],
     ) -> Result<Vec<RowId>> {
         let describe_failure = || format!("cannot search blocks {} to {last_height} for rows", after_height + 1);
         let mut blocks = self.client.stream_blocks(after_height + 1..=last_height);
@@ -152,7 +156,14 @@ impl Sender {
             let count = known_counts.entry(row.get_group_id()).or_default();
             *count += u32::from(row.occurrence == *count);
         }
+        let (known_ids, mut search) =
+            (self.list_receipt_ids(), OccurrenceSearch::new(&self.batch_id, unpaid_rows, &known_rows));
         while let Some((header, receipts)) = blocks.try_next().await.with_context(describe_failure)? {
+            for receipt in receipts.iter().filter(|receipt| receipt.get_kind() == Some(TransactionKind::Transfer)) {
+                if receipt.get_consumed_payment().is_some() && !known_ids.contains(&receipt.id) {
+                    search.add_transfer(build_group_id(receipt), receipt.reference, receipt.is_settled()).await;
+                }
+            }
             for receipt in receipts.iter().filter(|receipt| !receipt.is_settled()) {
                 let group_id = build_group_id(receipt);
                 let row = RowId { occurrence: known_counts.get(&group_id).copied().unwrap_or(0), ..group_id };
@@ -180,6 +191,11 @@ impl Sender {
                 );
             }
         }
+        let mut are_settled = search.find_rows().await;
+        are_settled.retain(|row, _| !known_rows.contains(row));
+        let unsettled_rows = are_settled.iter().filter_map(|(row, is_settled)| (!is_settled).then_some(*row)).collect();
+        self.fetch_settlements(unsettled_rows, &mut are_settled).await?;
+        rows.extend(are_settled.into_iter().filter_map(|(row, is_settled)| is_settled.then_some((row.from, row))));
         Ok(rows.into_values().chain(self.list_paid_equal_rows(rejected_rows, &known_rows).await?).collect())
     }
 
@@ -212,6 +228,10 @@ impl Sender {
         rows
     }
 
+    fn list_receipt_ids(&self) -> HashSet<TransactionId> {
+        self.journal.lock().get_attempts().iter().filter_map(|attempt| attempt.receipt_id).collect()
+    }
+
     async fn find_batch_marker(
         &self,
         registration: &Registration,
@@ -224,9 +244,7 @@ impl Sender {
 
     /// A row of this batch that a sender has paid in these heights, and that neither the file nor the journal has.
     async fn find_unknown_row(&self, after_height: Height, last_height: Height) -> Result<Option<RowId>> {
-        let known_rows = self.list_known_rows();
-        let known_ids: HashSet<_> =
-            self.journal.lock().get_attempts().iter().filter_map(|attempt| attempt.receipt_id).collect();
+        let (known_rows, known_ids) = (self.list_known_rows(), self.list_receipt_ids());
         let find_row = |receipt: ReceiptView| {
             if receipt.kind != TransactionKind::Transfer || known_ids.contains(&receipt.id) {
                 return None;
