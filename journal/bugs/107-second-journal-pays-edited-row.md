@@ -30,6 +30,17 @@ Under rule version 2 that refusal would stop every member's commands as soon as 
 **Open.** No exact fix of that case exists. Two machines with an earlier release run no code of this one, and a node sees the same requests for an edit as for a row of another batch, because a reference is a hash of the unpublished batch id.
 If this release added the row, its marker could publish the batch id for the nodes to test every transfer against. That needs a new index in each node, does not cover a node that lies, and was not built.
 
+The earlier program signs that transfer, so only four parties could stop it:
+
+| Party | Why it cannot |
+|---|---|
+| This release's `pay`, through a record | With a journal, the earlier program reads only the new row's reference. To occupy that, `pay` would have to cancel every possible sender, recipient and amount |
+| This release's `pay`, through the journal | It has no access to the other machine. On its own machine, format version 3 already stops the earlier program |
+| A node | Without that index it can only refuse every request of a kind. Refusing the earlier headers under rule version 2 stops every member's commands during the upgrade of the nodes. Refusing a proxy's too stops every documented HTTP client and SDK of 04284e4. A lying node refuses nothing |
+| Consensus | The rules of version 2 are fixed by the blocks that exist. A later version could only reject every body that an earlier release can sign, which also voids all stored transactions |
+
+So each complete fix stops all correct payments of the released clients too. `qledger upgrade` is the step at which operators choose that for the commands.
+
 **It added the row, and the edit changes the sender.** Nothing led to that sender. The ledger indexes a transfer only by its two accounts, and an edit can change both.
 
 | Option | Result |

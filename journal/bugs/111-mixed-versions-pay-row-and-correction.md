@@ -30,4 +30,7 @@ In each remaining case d329190 signs the second payment. It is a transfer with t
 | A proxy adds `User-Agent` | The requests then equal those of a documented HTTP client. Requiring a new header would stop all of those |
 | A node lies, or runs an earlier release | It runs no refusal, and consensus cannot distinguish a row from another transfer |
 
+Nor can the correcting `pay` exhaust the row's generations with cancels: d329190 has no limit below 2^32. Settling the original is the second payment itself.
+What remains are the refusals of every released client, which [bug 107](107-second-journal-pays-edited-row.md#with-an-earlier-release) compares.
+
 The upgrade to rule version 3 ends the first two, because nodes then refuse every lookup of an earlier release. The first and the third are expected failures in `testing/regressions/test_bug_111_*`.
