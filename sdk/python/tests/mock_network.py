@@ -181,6 +181,9 @@ class MockNode:
             def do_GET(self) -> None:
                 url, length = urlsplit(self.path), int(self.headers.get("Content-Length", 0))
                 request = Request(url.path.removeprefix("/v1/"), dict(parse_qsl(url.query)), self.rfile.read(length))
+                # A client's timeout can end a request between its headers and its body.
+                if len(request.body) < length:
+                    return
                 requests.append(request)
                 response = handler(request)
                 if response is None:

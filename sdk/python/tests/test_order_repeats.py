@@ -89,6 +89,17 @@ def cancel_transaction(client: Client, order: Order) -> list[Outcome]:
     return [client.cancel_transaction(order.key, transaction)]
 
 
+def sign_prepared_group(client: Client, order: Order) -> list[Outcome]:
+    """Both steps refuse a reference that has a result, which `send_group` then returns."""
+    group = order.build_group()
+    try:
+        legs = client.sign_group(order.key, group, client.prepare_group(group))
+    except ValueError as error:
+        assert "has already used reference" in str(error)
+        return client.send_group(order.key, group)
+    return client.submit_transactions(legs)
+
+
 @dataclass
 class Case:
     """`path` repeats an order that `first_path` sent, by default `path` itself. The initial balance is 100."""
@@ -118,6 +129,7 @@ CASES = [
         Case(f"account {action} {{sender}} --from={MEMBER_ACCOUNT} {KEYLESS_OPTIONS}", None, join_member, 100)
         for action in ("freeze", "unfreeze", f"replace-key {NEW_KEY}")
     ),
+    Case(sign_prepared_group),
     Case(void_hold, None, create_hold, 100),
     Case(cancel_payment, TRANSFER, is_cancel=True),
     Case(cancel_transaction, TRANSFER, is_cancel=True),
