@@ -8,7 +8,7 @@ the forged settlement and never sent the transfer to an honest node.
 **Cause.** The 3 s of K4 included the client's own pause, so the first answer ended the request. The Rust client and the SDK both had this, also in reads at two nodes.
 
 **Fix.** A request wakes at least every 100 ms. The part of an interval above 500 ms counts as a pause, and extends the 3 s. If the timeout ends a wait that was
-extended, the request fails.
+extended, the request fails. The fix of [bug 1051](1051-failed-probe-lets-first-answer-decide.md) has replaced this mechanism.
 
 **Options.** A longer stall timeout in the test would hide a wrong answer. Counting from the first answer misses a pause after it. Restarting the wait at each pause never
 ends for a starved client. None of these was run.

@@ -11,4 +11,5 @@ A shorter timeout with a fallback after any error was rejected by reasoning: on 
 
 **Cost.** None. The old order's lookup still waits for the node that is down, so in a call of up to 16 orders the others are sent in the last 2 s (K28).
 
-**Limit.** A node that answers its probes, but never that search, still fails the call if all the others have pruned the height. An expected-failure test shows it.
+**A node that stalls the search** but answers its probes still failed the call. After half of the timeout, one node's refusal now suffices, and then at once for the call's other creation times.
+A slow link alone causes no fallback, and a lower bound is always safe. Such a call takes half of its timeout longer (counted). The second `test_bug_953_*` was an expected failure until then.

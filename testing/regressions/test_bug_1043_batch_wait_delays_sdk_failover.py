@@ -11,13 +11,11 @@ from cluster_clients import create_client, create_genesis_sender
 from polling import SETUP_TIMEOUT_S
 from proxies import start_http_proxy
 from qledger import Hold, QledgerError, Settled
-from regression import check_regression, mark_known_bug
 
 BATCH_WAIT_S = 2
 HISTORY_ERROR = {"error": {"code": "history_unavailable", "message": "this node does not store the transactions"}}
 
 
-@mark_known_bug(1043)
 def test_bug_1043_batch_wait_of_one_node_fails_no_sdk_call():
     download_indexes = []
 
@@ -43,5 +41,4 @@ def test_bug_1043_batch_wait_of_one_node_fails_no_sdk_call():
             outcome = create_client(cluster, urls, "b", timeout_s=BATCH_WAIT_S).send_payment(sender.key, payment)
         except QledgerError as error:
             outcome = error
-        with check_regression():
-            assert isinstance(outcome, Settled), (download_indexes, outcome)
+        assert isinstance(outcome, Settled), (download_indexes, outcome)

@@ -13,7 +13,6 @@ import pytest
 from cluster import Cluster, finish_command
 from cluster_operations import rotate_validator_key
 from proxies import start_http_proxy
-from regression import check_regression, mark_known_bug
 
 pytestmark = pytest.mark.extended("the cases together take about 40 s")
 
@@ -97,7 +96,6 @@ def network():
         yield cluster, *record_former_history(cluster)
 
 
-@mark_known_bug(1051)
 @pytest.mark.parametrize(
     ("client_kind", "timeout_s", "pause_s"),
     [("command", 10, 1), ("command", 10, 3.2), ("sdk", 30, 1), ("sdk", 30, 3.2)],
@@ -106,11 +104,9 @@ def test_bug_1051_failed_probe_gives_no_false_balance(network, client_kind, time
     cluster, responses, false_balance = network
     node_kinds = ["former", "honest"]
     result = read_with_pause(cluster, responses, client_kind, node_kinds, timeout_s, 0.2, pause_s)
-    with check_regression():
-        assert str(false_balance) not in result.stdout, result
+    assert str(false_balance) not in result.stdout, result
 
 
-@mark_known_bug(1052)
 @pytest.mark.parametrize(
     ("client_kind", "timeout_s", "pause_s", "honest_count"),
     [("command", 30, 11, 2), ("sdk", 3, 4, 1)],
@@ -119,11 +115,9 @@ def test_bug_1052_expired_requests_give_no_false_balance(network, client_kind, t
     cluster, responses, false_balance = network
     node_kinds = ["former"] + ["honest"] * honest_count
     result = read_with_pause(cluster, responses, client_kind, node_kinds, timeout_s, 0.2, pause_s)
-    with check_regression():
-        assert str(false_balance) not in result.stdout, result
+    assert str(false_balance) not in result.stdout, result
 
 
-@mark_known_bug(1053)
 @pytest.mark.parametrize(
     ("client_kind", "timeout_s", "pause_s"),
     [("command", 2, 0.8), ("sdk", 2, 0.8)],
@@ -132,5 +126,13 @@ def test_bug_1053_read_with_silent_nodes_succeeds_after_a_short_pause(network, c
     cluster, responses, _ = network
     node_kinds = ["honest", "silent", "silent"]
     result = read_with_pause(cluster, responses, client_kind, node_kinds, timeout_s, 0.5, pause_s)
-    with check_regression():
-        assert result.returncode == 0, result
+    assert result.returncode == 0, result
+
+
+@pytest.mark.parametrize("client_kind", ["command", "sdk"])
+@pytest.mark.parametrize("former_count", [1, 3])
+def test_bug_1051_slow_honest_node_decides(network, client_kind, former_count):
+    cluster, responses, _ = network
+    node_kinds = ["former"] * former_count + ["honest"]
+    result = read_with_pause(cluster, responses, client_kind, node_kinds, 30, 0, 0, latency_s=0.8)
+    assert str(cluster.get_balance(2)) in result.stdout, result

@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
@@ -37,14 +38,16 @@ impl Client {
         Ok(height)
     }
 
-    /// Like [`Self::run_call`], but returns `None` once every available node has answered that it lacks the history.
-    /// An error would also need that answer from the nodes that are down (K12).
+    /// Like [`Self::run_call`], but returns `None` once every available node has answered that it lacks the history, or
+    /// any node after `fallback_delay`. An error would also need that answer from a node that is down or stalls (K12).
     pub(crate) async fn run_unless_pruned<T, F: Future<Output = Result<T, ClientError>>>(
         &self,
         kind: RequestKind,
+        fallback_delay: Duration,
         attempt: impl Fn(RawClient) -> F,
     ) -> Result<Option<T>, ClientError> {
         let refusing_urls = &Mutex::new(HashSet::new());
+        let fallback_time = tokio::time::Instant::now() + fallback_delay;
         let attempt = |node: RawClient| {
             let (url, request) = (node.get_url().to_owned(), attempt(node));
             async move {
@@ -55,7 +58,8 @@ impl Client {
                         let may_have_history = |index| {
                             nodes.is_available(index) && !refusing_urls.contains(nodes.get_node(index).get_url())
                         };
-                        if nodes.list_indexes(0).any(may_have_history) { Err(error) } else { Ok(None) }
+                        let is_waiting = tokio::time::Instant::now() < fallback_time;
+                        if is_waiting && nodes.list_indexes(0).any(may_have_history) { Err(error) } else { Ok(None) }
                     }
                     result => result.map(Some),
                 }
@@ -69,10 +73,12 @@ impl Client {
         self.wait_for_height(height).await?;
         let current = &self.get_account(id).await?;
         let attempt = |node| async move { self.fetch_past_balance(&node, current, height).await };
-        let (balance, entry_count) = match self.run_unless_pruned(RequestKind::Download, attempt).await? {
-            Some(proved) => proved,
-            None => self.scan_past_balance(current, height).await?,
-        };
+        let fallback_delay = self.get_step_timeout() / 2;
+        let (balance, entry_count) =
+            match self.run_unless_pruned(RequestKind::Download, fallback_delay, attempt).await? {
+                Some(proved) => proved,
+                None => self.scan_past_balance(current, height).await?,
+            };
         Ok(BalanceView { account: id, height, balance, entry_count })
     }
 

@@ -1,7 +1,7 @@
 //! Which heights the payment window covers, and the height of an order's creation time (K16).
 
 use std::collections::{BTreeSet, HashMap};
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use qledger_types::{Height, TransactionBody};
 
@@ -130,12 +130,15 @@ impl Client {
         let times = BTreeSet::from_iter(payments.iter().filter_map(|payment| payment.created_at_ms));
         times.last().copied().map_or(Ok(()), check_creation_time)?;
         let (window, mut heights) = (self.fetch_window().await?, HashMap::new());
-        let mut previous = None::<(u64, Height)>;
+        let (mut previous, mut fallback_delay) = (None::<(u64, Height)>, self.get_step_timeout() / 2);
         for time_ms in times {
             // The height of an earlier time is valid too, so orders of one second share a search.
             let (first_ms, height) = match previous {
                 Some((first_ms, height)) if time_ms - first_ms < 1000 => (first_ms, height),
-                _ => (time_ms, self.find_bound(window, time_ms.saturating_sub(CLOCK_SKEW_MS)).await?),
+                _ => (
+                    time_ms,
+                    self.find_bound(window, time_ms.saturating_sub(CLOCK_SKEW_MS), &mut fallback_delay).await?,
+                ),
             };
             previous = Some((first_ms, height));
             heights.insert(time_ms, height);
@@ -156,7 +159,7 @@ impl Client {
             return Ok(());
         }
         let attempt = |node| async move { self.fetch_header(&node, height).await };
-        let request = Box::pin(self.run_unless_pruned(RequestKind::Read, attempt));
+        let request = Box::pin(self.run_unless_pruned(RequestKind::Read, self.get_step_timeout(), attempt));
         match tokio::time::timeout(self.get_step_timeout() / 4, request).await {
             Ok(Err(error)) if error.is_fatal() => Err(error),
             _ => Ok(()),
@@ -171,8 +174,14 @@ impl Client {
         (cached.height, is_close || cached.height >= window.height || chain.get_header(cached.height + 1).is_some())
     }
 
-    /// A height whose block time is at most `time_ms`, or 0.
-    async fn find_bound(&self, window: PaymentWindow, time_ms: u64) -> Result<Height, ClientError> {
+    /// A height whose block time is at most `time_ms`, or 0. Clears `fallback_delay` once a node has stalled a search for
+    /// that long, so that the node delays a call only once.
+    async fn find_bound(
+        &self,
+        window: PaymentWindow,
+        time_ms: u64,
+        fallback_delay: &mut Duration,
+    ) -> Result<Height, ClientError> {
         if let (height, true) = self.find_cached_bound(window, time_ms) {
             return Ok(height);
         }
@@ -182,8 +191,13 @@ impl Client {
         if is_sufficient {
             return Ok(cached_height);
         }
-        let search = self.run_unless_pruned(RequestKind::NextBlock, |node| self.fetch_height(node, time_ms));
+        let search =
+            self.run_unless_pruned(RequestKind::NextBlock, *fallback_delay, |node| self.fetch_height(node, time_ms));
+        let (start, height) = (Instant::now(), Box::pin(search).await?);
+        if height.is_none() && start.elapsed() >= *fallback_delay {
+            *fallback_delay = Duration::ZERO;
+        }
         // A node may still have the result. Without one, K17 fails and names the missing history.
-        Ok(Box::pin(search).await?.unwrap_or(cached_height))
+        Ok(height.unwrap_or(cached_height))
     }
 }

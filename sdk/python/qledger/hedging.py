@@ -9,8 +9,18 @@ from dataclasses import dataclass
 from functools import partial
 from typing import Generic, Self, TypeVar
 
+from .answer_wait import FULL_WAIT_S, AnswerWait
 from .deadlines import compute_step_deadline
-from .errors import ApiError, ConflictError, QledgerError, StateError, UnavailableError, WrongChainError, convert_error
+from .errors import (
+    ApiError,
+    ConflictError,
+    QledgerError,
+    StateError,
+    TransportError,
+    UnavailableError,
+    WrongChainError,
+    convert_error,
+)
 from .latency import LatencyEstimator
 from .nodes import PROBE_INTERVAL_S, STALL_TIMEOUT_S, NodeSet, Rank
 from .transport import Node
@@ -28,8 +38,6 @@ MAX_RETRY_DELAY_S = 1.0
 DOWNLOAD_BYTES_PER_SECOND = 128 << 10
 # How often a call checks the probes of its open nodes. An answer ends the wait at once.
 TIMER_INTERVAL_S = 0.05
-# A call wakes more often, so the part of an interval above this limit is a pause of the client.
-MAX_WAKE_INTERVAL_S = 0.5
 
 T = TypeVar("T")
 
@@ -84,6 +92,7 @@ class Call(Generic[T]):
     ) -> None:
         self._nodes, self._kind, self._attempt, self._first_url = nodes, kind, attempt, first_url
         self._deadline = compute_step_deadline(timeout_s)
+        self._timeout_s = self._deadline - time.monotonic()
         # From then on a download is hedged at any rate, because a faulty node can send useless bytes.
         self._max_download_time = (time.monotonic() + self._deadline) / 2
         # The bytes that each node had sent when its copy started.
@@ -104,13 +113,16 @@ class Call(Generic[T]):
         self._answers: dict[str, T] = {}
         self._results: queue.SimpleQueue[tuple[str, tuple[T] | Exception]] = queue.SimpleQueue()
         self._ended = threading.Event()
-        self._wake_time, self._pause_s = time.monotonic(), 0.0
+        self._wait = AnswerWait(self._timeout_s)
+        self._start_running_times: dict[str, float] = {}
+        # Only such a request records and clears silences, because the duration of a download depends on its size.
+        self._is_read_at_several_nodes = kind == READ and self._expected_count > 1
 
     def collect_answers(self) -> dict[str, T]:
         """Return at least one answer, by URL. Raise an error that is not retryable only if every node gives one."""
         self._budget.add_credit(self._kind.transaction_count or 1)
         try:
-            while len(self._answers) < self._expected_count and self._record_wake_time() < self._get_end_time():
+            while not (is_complete := self._is_complete()) and self._wait.advance_clock() < self._deadline:
                 self._start_attempts()
                 try:
                     self._record_result(*self._results.get(timeout=self._compute_wait()))
@@ -120,23 +132,37 @@ class Call(Generic[T]):
                 self._hedge_if_late()
         finally:
             self._ended.set()
-        for url, start_time in self._start_times.items():
-            # A short process ends before a probe can time out, so a late read counts as a failed probe.
-            if self._kind == READ and time.monotonic() - start_time >= READ.hedge_delay_s:
-                self._nodes.set_available(url, False)
-        # A pause that consumed the timeout must not let the fastest nodes decide alone (K4).
-        is_incomplete = len(self._answers) < self._expected_count
-        if not self._answers or (is_incomplete and self._pause_s and self._wake_time < self._compute_answer_deadline()):
+        is_success = is_complete or (bool(self._answers) and self._wait.has_run_for_half_of_timeout())
+        self._mark_silent_nodes(is_success)
+        if not is_success:
             reasons = dict.fromkeys(self._start_times, "no result") | self._errors
             details = "; ".join(f"{url}: {reason}" for url, reason in reasons.items())
             raise UnavailableError(f"no verified result before the timeout; {details}")
         return self._answers
 
-    def _record_wake_time(self) -> float:
-        """Add any pause since the previous wake to `_pause_s`, and return the current time."""
-        previous_time, self._wake_time = self._wake_time, time.monotonic()
-        self._pause_s += max(0, self._wake_time - previous_time - MAX_WAKE_INTERVAL_S)
-        return self._wake_time
+    def _is_complete(self) -> bool:
+        return len(self._answers) >= self._expected_count or self._get_remaining_wait() <= 0
+
+    def _mark_silent_nodes(self, is_success: bool) -> None:
+        for url in self._start_times:
+            silence_s = self._get_running_duration(url)
+            # A short process ends before a probe can time out, so a late read counts as a failed probe.
+            if self._kind == READ and silence_s >= READ.hedge_delay_s:
+                self._nodes.set_available(url, False)
+            if is_success and silence_s >= self._wait.required_silence_s:
+                self._record_silence(url, silence_s)
+
+    def _record_silence(self, url: str, duration_s: float) -> None:
+        """A record is not renewed, so that a node that has become slow instead of silent is awaited again."""
+        if self._is_read_at_several_nodes and not self._is_known_silent(url):
+            self._nodes.set_silence(url, duration_s)
+
+    def _is_known_silent(self, url: str) -> bool:
+        return self._nodes.get_silence_s(url) >= self._wait.required_silence_s
+
+    def _get_running_duration(self, url: str) -> float:
+        """Return the seconds since the node's latest attempt started, without the client's pauses."""
+        return self._wait.running_time - self._start_running_times[url]
 
     def _select_estimator(self) -> LatencyEstimator | None:
         """Return None for bulk work, whose duration says nothing about a node's speed."""
@@ -152,6 +178,9 @@ class Call(Generic[T]):
         return min(self._kind.hedge_delay_s, max(measured_s, min_delay_s))
 
     def _record_answer(self, url: str, start_time: float) -> None:
+        self._wait.record_answer()
+        if self._is_read_at_several_nodes:
+            self._nodes.set_silence(url, 0)
         if not self._latencies:
             return
         self._latencies.record_latency(latency_s := time.monotonic() - start_time)
@@ -165,7 +194,7 @@ class Call(Generic[T]):
         """Return the seconds until the next timer."""
         now = time.monotonic()
         probe_time = min(self._start_times.values(), default=now) + PROBE_INTERVAL_S
-        timers = [self._get_end_time(), max(probe_time, now + TIMER_INTERVAL_S)]
+        timers = [self._deadline, now + self._get_remaining_wait(), max(probe_time, now + TIMER_INTERVAL_S)]
         timers += [value for value in (self._hedge_time, self._backoff_end, *self._retry_times.values()) if value > now]
         return max(0, min(timers) - now)
 
@@ -185,11 +214,18 @@ class Call(Generic[T]):
                 return
             if self._retry_times.pop(url, None) is None:
                 self._untried_urls.remove(url)
-            self._start_times[url] = time.monotonic()
-            self._start_byte_counts[url] = self._nodes.http.received_byte_counts[url]
-            self._hedge_time = time.monotonic() + self._hedge_delay_s * min(2**self._hedge_count, MAX_BACKOFF_FACTOR)
-            self._probed_urls.add(url)
-            self._nodes.workers.start_task(partial(self._run_attempt, url))
+            self._start_attempt(url)
+
+    def _start_attempt(self, url: str) -> None:
+        self._start_times[url], self._start_running_times[url] = time.monotonic(), self._wait.running_time
+        self._start_byte_counts[url] = self._nodes.http.received_byte_counts[url]
+        hedge_delay_s = self._hedge_delay_s * min(2**self._hedge_count, MAX_BACKOFF_FACTOR)
+        if self._kind is DOWNLOAD and self._hedge_count == 0:
+            # A second node must get the request in time to answer it.
+            hedge_delay_s = min(hedge_delay_s, self._timeout_s / 3)
+        self._hedge_time = time.monotonic() + hedge_delay_s
+        self._probed_urls.add(url)
+        self._nodes.workers.start_task(partial(self._run_attempt, url))
 
     def _run_attempt(self, url: str) -> None:
         node = Node(self._nodes.http, url, self._nodes.request_timeout_s, self._deadline, self._ended)
@@ -199,20 +235,31 @@ class Call(Generic[T]):
             self._results.put((url, error))
 
     def _record_result(self, url: str, result: tuple[T] | Exception) -> None:
-        start_time = self._start_times.pop(url)
+        start_time, now = self._start_times[url], self._wait.advance_clock()
         self._probed_urls.discard(url)
         if isinstance(result, tuple):
+            del self._start_times[url]
             (self._answers[url],) = result
             self._errors.pop(url, None)
             self._record_answer(url, start_time)
             return
         result = require_recoverable(result)
-        # A request that the call's own deadline interrupted says less than the node's earlier error.
-        if time.monotonic() >= self._deadline:
+        # A request that the call's own deadline interrupted stays open, and says less than the node's earlier error.
+        if now >= self._deadline:
             self._errors.setdefault(url, result)
             return
+        # The timeouts of a connection include the client's pauses, so their expiry can say nothing about the node.
+        is_mostly_paused = now - start_time > 2 * self._get_running_duration(url)
+        if self._expected_count > 1 and is_mostly_paused and isinstance(result, TransportError | UnavailableError):
+            self._wait.record_restart()
+            self._start_attempt(url)
+            return
+        del self._start_times[url]
         self._errors[url] = result
         self._nodes.record_error(url, result)
+        # Otherwise every request would wait for the connection timeout of an unreachable node.
+        if not is_permanent_error(result) and self._wait.get_waited_s() >= FULL_WAIT_S / 2:
+            self._record_silence(url, FULL_WAIT_S)
         self._retry_times[url] = start_time + compute_retry_delay(result)
         if isinstance(result, ApiError) and result.code == "rate_limited":
             # One node's limit must not delay the call, and a limit that all apply must not multiply its requests.
@@ -263,21 +310,10 @@ class Call(Generic[T]):
             return self._hedge_count == 0 and self._nodes.halt_budget.reserve_tokens(transaction_count)
         return self._budget.reserve_tokens(transaction_count)
 
-    def _get_end_time(self) -> float:
-        """Return when the call stops waiting for more answers."""
+    def _get_remaining_wait(self) -> float:
+        """Return how many more seconds of running time the call waits for further answers (K4)."""
         if not self._answers or (len(self._answers) == 1 and self._select_node()):
-            return self._deadline
-        return min(self._deadline, self._compute_answer_deadline())
-
-    def _compute_answer_deadline(self) -> float:
-        """Return when the wait of K4 for the open requests ends."""
-        # The fastest nodes must not decide alone, because they may be the ones that lie.
-        available_count = sum(map(self._nodes.is_available, self._start_times))
-        is_minority = len(self._answers) < len(self._start_times) or len(self._answers) == available_count
-        end_times = (
-            start_time
-            + (self._pause_s if is_minority else 0)
-            + self._kind.hedge_delay_s * (8 if is_minority else 1 if self._nodes.is_available(url) else 1 / 4)
-            for url, start_time in self._start_times.items()
-        )
-        return max(end_times, default=-math.inf)
+            return math.inf
+        short_wait_s = self._kind.hedge_delay_s / 4
+        waits_s = (short_wait_s if self._is_known_silent(url) else FULL_WAIT_S for url in self._start_times)
+        return max(waits_s, default=0) - self._wait.get_waited_s()

@@ -75,8 +75,16 @@ class Rank(IntEnum):
     UNAVAILABLE = 3
 
 
+class Silence(msgspec.Struct, frozen=True):
+    """How long a node left a read unanswered that another node answered (K4)."""
+
+    duration_ms: int = 0
+    until_ms: int = 0
+
+
 class UnavailableNodes(Versioned):
     unavailable_until_ms: dict[str, int]
+    silences: dict[str, Silence] = msgspec.field(default_factory=dict)
 
 
 @dataclass(slots=True)
@@ -84,6 +92,7 @@ class Health:
     """`unavailable_until` is Unix time, because other processes read it. The other times are monotonic."""
 
     unavailable_until: float = 0.0
+    silence: Silence = field(default_factory=Silence)
     backlog_until: float = -math.inf
     next_probe_time: float = -math.inf
     failed_probe_time: float = -math.inf
@@ -106,23 +115,33 @@ class NodeSet:
         self.read_budget = HedgeBudget(READ_HEDGES_PER_SECOND)
         self.transaction_budget = HedgeBudget(TRANSACTION_HEDGES_PER_SECOND)
         self._chain, self._path = chain, directory / "nodes.json"
-        expiries_ms = self._read_expiries()
-        self.health = {url: Health(expiries_ms.get(url, 0) / 1000) for url in self.urls}
+        document = self._read_document()
+        expiries_ms, silences = document.unavailable_until_ms, document.silences
+        self.health = {url: Health(expiries_ms.get(url, 0) / 1000, silences.get(url, Silence())) for url in self.urls}
         self._probe_lock = threading.Lock()
 
     @property
     def block_interval_s(self) -> float:
         return self._chain.get_block_interval_ms() / 1000
 
-    def _read_expiries(self) -> dict[str, int]:
-        """The file only orders nodes, so errors and lost updates are ignored."""
+    def _read_document(self) -> UnavailableNodes:
+        """A lost entry only costs time, so errors are ignored."""
         with suppress(OSError, VerificationError):
             document, now = decode_json(self._path.read_bytes(), UnavailableNodes), time.time()
             if document.version == STATE_VERSION:
                 # The upper bound discards an entry from before the clock was set back.
                 valid_ms = range(int(1000 * now), math.ceil(1000 * (now + UNAVAILABLE_DURATION_S)))
-                return {url: value for url, value in document.unavailable_until_ms.items() if value in valid_ms}
-        return {}
+                expiries = {url: value for url, value in document.unavailable_until_ms.items() if value in valid_ms}
+                silences = {url: value for url, value in document.silences.items() if value.until_ms in valid_ms}
+                return UnavailableNodes(STATE_VERSION, expiries, silences)
+        return UnavailableNodes(STATE_VERSION, {})
+
+    def _update_document(self, expiries_ms: Mapping[str, int], silences: Mapping[str, Silence]) -> None:
+        document = self._read_document()
+        document.unavailable_until_ms.update(expiries_ms)
+        document.silences.update(silences)
+        with suppress(OSError):
+            replace_file(self._path, msgspec.json.encode(document), is_durable=False)
 
     def get_rank(self, url: str) -> Rank:
         if not self.is_available(url):
@@ -156,9 +175,18 @@ class NodeSet:
         # After `close`, every request fails without reaching its node.
         if self.is_available(url) != is_available and not self.http.is_closed:
             self.health[url].unavailable_until = expiry = 0 if is_available else time.time() + UNAVAILABLE_DURATION_S
-            document = UnavailableNodes(STATE_VERSION, self._read_expiries() | {url: int(1000 * expiry)})
-            with suppress(OSError):
-                replace_file(self._path, msgspec.json.encode(document), is_durable=False)
+            self._update_document({url: int(1000 * expiry)}, {})
+
+    def get_silence_s(self, url: str) -> float:
+        """Return 0 unless the node was recently silent."""
+        silence = self.health[url].silence
+        return silence.duration_ms / 1000 if 1000 * time.time() < silence.until_ms else 0
+
+    def set_silence(self, url: str, duration_s: float) -> None:
+        if self.get_silence_s(url) != duration_s and not self.http.is_closed:
+            until_ms = int(1000 * (time.time() + UNAVAILABLE_DURATION_S))
+            self.health[url].silence = silence = Silence(int(1000 * duration_s), until_ms)
+            self._update_document({}, {url: silence})
 
     def record_error(self, url: str, error: QledgerError) -> None:
         if not isinstance(error, ApiError) or (error.http_status >= 500 and error.code not in SHARED_ERROR_CODES):

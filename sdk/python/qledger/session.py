@@ -116,7 +116,8 @@ class Session:
         deadline = compute_step_deadline(self.timeout_s)
         try:
             # Every call waits for the first survey. A later survey delays only the call that runs it.
-            wait_s = max(0, deadline - time.monotonic()) if self._survey_time is None else 0
+            # The margin covers a survey that waits for a silent node until the timeout (K4).
+            wait_s = max(0, deadline + STALL_TIMEOUT_S - time.monotonic()) if self._survey_time is None else 0
             is_locked = self._survey_lock.acquire(timeout=wait_s)
             if not is_locked and self._survey_time is None:
                 raise UnavailableError(f"no node gave a verified header within {self.timeout_s} s")

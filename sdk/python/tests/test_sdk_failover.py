@@ -9,7 +9,9 @@ from mock_network import Handler, Network, Request
 
 from devnet_process import wait_until
 from qledger import Client, Settled
+from qledger.errors import TransportError
 from qledger.hedging import READ, Call
+from qledger.transport import Node
 
 # Below the timeout of one request, so a call succeeds only if it leaves the silent node early.
 CALL_TIMEOUT_S = 9
@@ -50,6 +52,49 @@ def test_silent_node_is_bypassed_and_remembered(network: Network, create_silent_
     with Client(network.chain.genesis, urls, timeout_s=CALL_TIMEOUT_S) as client:
         assert list(map(client._components.nodes.is_available, urls)) == [False, True]
         assert isinstance(client.submit_transaction(transaction), Settled)
+
+
+def test_bug_1051_slow_unavailable_node_is_awaited_after_a_majority_has_answered(network: Network) -> None:
+    nodes = network.create_client(*[network.honest_handler] * 3)._components.nodes
+    nodes.set_available(nodes.urls[2], False)
+    call = Call(nodes, READ, 3, 30, lambda node: time.sleep(node.url == nodes.urls[2]))
+    assert len(call.collect_answers()) == 3
+
+
+def test_bug_1052_request_that_expires_in_a_pause_is_repeated(
+    network: Network, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    nodes, has_resumed = network.create_client(*[network.honest_handler] * 2)._components.nodes, threading.Event()
+
+    def pause_once(_: Call[None]) -> None:
+        if not has_resumed.is_set():
+            time.sleep(2)
+            has_resumed.set()
+
+    def expire_in_pause(node: Node) -> None:
+        if node.url == nodes.urls[1] and not has_resumed.is_set():
+            has_resumed.wait(30)
+            raise TransportError("timed out")
+
+    monkeypatch.setattr(Call, "_probe_open_nodes", pause_once)
+    assert len(Call(nodes, READ, 2, 30, expire_in_pause).collect_answers()) == 2
+
+
+@pytest.mark.parametrize(("first_timeout_s", "expected_count"), [(30, 1), (2.5, 2)])
+def test_later_client_awaits_a_silent_node_only_if_it_would_wait_longer(
+    network: Network, create_silent_handler: HandlerFactory, first_timeout_s: float, expected_count: int
+) -> None:
+    urls = network.create_client(network.honest_handler, create_silent_handler(""))._components.nodes.urls
+
+    def count_answers(timeout_s: float, latency_s: float) -> int:
+        def delay_second_node(node: Node) -> None:
+            assert node.call_ended
+            node.call_ended.wait(latency_s if node.url == urls[1] else 0)
+
+        with Client(network.chain.genesis, urls) as client:
+            return len(Call(client._components.nodes, READ, 2, timeout_s, delay_second_node).collect_answers())
+
+    assert [count_answers(first_timeout_s, 60), count_answers(30, 2)] == [1, expected_count]
 
 
 @pytest.mark.parametrize("status_field", ["backlog_count", "finality_age_ms"])

@@ -86,20 +86,17 @@ async fn test_bug_953_pruned_creation_time_fails_no_other_payment_while_a_node_i
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue 953")]
 async fn test_bug_953_pruned_creation_time_fails_no_other_payment_while_a_node_stalls_the_search() {
     // One call can succeed by chance, if a pause of this process makes a probe exceed `stall_timeout`.
-    for _ in 0..10 {
-        check_pruned_creation_time(true).await.expect("known issue 953");
-    }
+    futures_util::future::try_join_all((0..10).map(|_| check_pruned_creation_time(true))).await.unwrap();
 }
 
-/// One node has pruned the first payment's creation time. The other is down, unless it only `stalls_search`.
+/// One node has pruned all creation times but the last. The other is down, unless it only `stalls_search`.
 async fn check_pruned_creation_time(stalls_search: bool) -> Result<(), qledger_client::ClientError> {
     let node = TestNode::with_rules(Rules { max_lifetime_ms: 16_000, ..Rules::default() });
     node.finalize_empty_blocks(100).await;
     let refuse_early_times = |request: Request, next: Next| async move {
-        if request.uri().query().is_some_and(|query| query.starts_with("time_ms=3500")) {
+        if request.uri().query().is_some_and(|query| query.starts_with("time_ms=3")) {
             let error = r#"{"error": {"code": "history_unavailable", "message": "pruned"}}"#;
             return (StatusCode::GONE, error).into_response();
         }
@@ -108,7 +105,7 @@ async fn check_pruned_creation_time(stalls_search: bool) -> Result<(), qledger_c
     let pruned_api =
         serve_router(build_proxy(&node.serve_api().await, |_, _| {}).layer(from_fn(refuse_early_times))).await;
     let stall_search = |request: Request, next: Next| async move {
-        if request.uri().query().is_some_and(|query| query.starts_with("time_ms=3500")) {
+        if request.uri().query().is_some_and(|query| query.starts_with("time_ms=3")) {
             std::future::pending::<()>().await;
         }
         next.run(request).await
@@ -119,9 +116,9 @@ async fn check_pruned_creation_time(stalls_search: bool) -> Result<(), qledger_c
     })
     .await;
     let client = node.build_client(&[&pruned_api, &failed_api], Duration::from_secs(10));
-    let mut payments = [63_500, 155_999]
+    let mut payments = [63_500, 90_000, 92_000, 94_000, 96_000, 98_000, 155_999]
         .map(|time_ms| Payment { created_at_ms: Some(time_ms), ..Payment::new(1, Reference::ZERO, Action::Cancel) });
     client.resolve_creation_times(&mut payments).await?;
-    assert_eq!(payments.map(|payment| payment.unused_through), [Some(0), Some(95)]);
+    assert_eq!(payments.map(|payment| payment.unused_through), [0, 0, 0, 0, 0, 0, 95].map(Some));
     Ok(())
 }

@@ -70,6 +70,14 @@ async fn silent_node_is_bypassed_and_remembered() {
     assert_eq!([0, 1].map(|index| open().get_node_set().is_available(index)), [false, true]);
 }
 
+#[tokio::test]
+async fn test_bug_1043_download_goes_to_a_second_node_within_a_short_timeout() {
+    let node = TestNode::new();
+    let client = node.build_client(&[&node.serve_api().await, &node.serve_api().await], Duration::from_millis(2900));
+    let attempt = async |index| if index == 0 { std::future::pending().await } else { Ok(index) };
+    assert_eq!(client.get_node_set().run_hedged_from(0, RequestKind::Download, attempt).await.unwrap(), 1);
+}
+
 /// Submits one transfer to four nodes that never answer it. With a usual status, the third copy is sent after 4.5 s.
 async fn assert_at_most_two_copies(update_status: impl FnOnce(&mut ReplicaStatus)) {
     let node = TestNode::new();

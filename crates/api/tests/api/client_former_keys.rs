@@ -86,6 +86,21 @@ async fn test_bug_1050_client_paused_beyond_its_timeout_reports_unknown() {
 }
 
 #[tokio::test]
+async fn test_bug_1051_slow_honest_node_is_awaited_after_a_majority_has_answered() {
+    let (node, forged) = (start_rotated_node(3).await, TestNode::new());
+    forged.finalize_empty_blocks(1).await;
+    let delay_request = axum::middleware::map_request(async |request: axum::extract::Request| {
+        if matches!(request.uri().path(), "/v1/status" | "/v1/blocks/latest") {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+        request
+    });
+    let slow_api = serve_router(build_proxy(&node.serve_api().await, |_, _| {}).layer(delay_request)).await;
+    let client = node.build_client(&[&forged.serve_api().await, &forged.serve_api().await, &slow_api], LONG_WAIT);
+    assert_eq!(client.get_signing_height().await.unwrap(), 6);
+}
+
+#[tokio::test]
 async fn stored_header_protects_a_client_that_lists_only_the_second_network() {
     let (node, forged, directory) = (start_rotated_node(3).await, TestNode::new(), TempDir::new().unwrap());
     forged.finalize_empty_blocks(9).await;

@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::NodeSet;
 use super::hedging::MAX_FANOUT;
 use super::ranking::{NodeHealth, NodeTiming};
-use super::unavailable_file::{UNAVAILABLE_DURATION_MS, get_time_ms};
+use super::unavailable_file::{Silence, UNAVAILABLE_DURATION_MS, get_time_ms};
 use crate::{ClientError, RawClient};
 
 const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(100);
@@ -27,18 +27,20 @@ pub(super) struct Node {
     /// In Unix milliseconds, like `backlog_until_ms`.
     unavailable_until_ms: AtomicU64,
     backlog_until_ms: AtomicU64,
+    silence: parking_lot::Mutex<Silence>,
     pub timing: parking_lot::Mutex<NodeTiming>,
     /// When the latest probe ended, and its result. Holding the lock makes concurrent requests share one probe.
     last_probe: Mutex<Option<(Instant, Option<Arc<Status>>)>>,
 }
 
 impl Node {
-    pub fn new(unavailable_until_ms: u64, client: RawClient) -> Self {
+    pub fn new(unavailable_until_ms: u64, silence: Silence, client: RawClient) -> Self {
         let unavailable_until_ms = unavailable_until_ms.into();
         Self {
             client,
             unavailable_until_ms,
             backlog_until_ms: 0.into(),
+            silence: silence.into(),
             timing: Default::default(),
             last_probe: Mutex::default(),
         }
@@ -71,7 +73,26 @@ impl NodeSet {
             let expiry_ms = if is_available { 0 } else { get_time_ms() + UNAVAILABLE_DURATION_MS };
             self.nodes[index].unavailable_until_ms.store(expiry_ms, Ordering::Relaxed);
             if let Some(file) = &self.unavailable_file {
-                file.write_expiry(self.get_node(index).get_url(), expiry_ms);
+                let url = self.get_node(index).get_url().into();
+                file.update_document(|document| document.unavailable_until_ms.extend([(url, expiry_ms)]));
+            }
+        }
+    }
+
+    /// Zero unless the node was recently silent.
+    pub(super) fn get_silence(&self, index: usize) -> Duration {
+        let Silence { duration_ms, until_ms } = *self.nodes[index].silence.lock();
+        Duration::from_millis(if get_time_ms() < until_ms { duration_ms } else { 0 })
+    }
+
+    pub(super) fn set_silence(&self, index: usize, duration: Duration) {
+        if self.get_silence(index) != duration {
+            let until_ms = get_time_ms() + UNAVAILABLE_DURATION_MS;
+            let silence = Silence { duration_ms: duration.as_millis() as u64, until_ms };
+            *self.nodes[index].silence.lock() = silence;
+            if let Some(file) = &self.unavailable_file {
+                let url = self.get_node(index).get_url().into();
+                file.update_document(|document| document.silences.extend([(url, silence)]));
             }
         }
     }

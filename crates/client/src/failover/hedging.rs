@@ -10,14 +10,13 @@ use futures_util::stream::FuturesUnordered;
 use qledger_schema::ErrorCode;
 use tokio::time::{Instant, sleep_until};
 
+use super::answer_wait::AnswerWait;
 use super::{MAX_RETRY_DELAY, NodeHealth, NodeSet, RETRY_DELAY, RequestKind};
 use crate::deadline::limit_timeout;
 use crate::{ClientError, RawClient};
 
 pub(super) const MAX_FANOUT: usize = 16;
 const HEDGE_CHECK_INTERVAL: Duration = Duration::from_millis(25);
-/// A call wakes every [`HEDGE_CHECK_INTERVAL`], so the part of an interval above this limit is a pause of the client.
-const MAX_WAKE_INTERVAL: Duration = Duration::from_millis(500);
 /// A download from a node that sends this fast is limited by the link, which a further copy would share.
 const DOWNLOAD_BYTES_PER_SECOND: f64 = (128 << 10) as f64;
 /// How many errors a timeout's message lists.
@@ -37,6 +36,7 @@ pub(crate) enum Fanout {
 struct Attempt {
     node_index: usize,
     start: Instant,
+    start_running_time: Duration,
     /// The bytes that the node had sent at `start`.
     start_byte_count: u64,
     state: AttemptState,
@@ -56,6 +56,7 @@ struct Call<'a> {
     node_set: &'a NodeSet,
     kind: RequestKind,
     start: Instant,
+    deadline: Instant,
     first_index: usize,
     /// Asked first while its health is no worse than `worst_pinned_health`, even if another node is nearer.
     pinned_index: Option<usize>,
@@ -66,8 +67,7 @@ struct Call<'a> {
     hedge_count: u32,
     /// When to check next whether the request is late.
     check_time: Instant,
-    /// How long the client was paused, and so could receive no answer.
-    pause_duration: Duration,
+    wait: AnswerWait,
     /// Set once a node has rate-limited the request. No copy starts earlier.
     backoff_end: Option<Instant>,
     attempts: Vec<Attempt>,
@@ -136,16 +136,18 @@ impl<'a> Call<'a> {
     fn new(node_set: &'a NodeSet, kind: RequestKind, first_index: usize, expected_count: usize) -> Self {
         node_set.record_request(kind);
         let (target_count, attempts) = (expected_count, Vec::new());
+        let (start, timeout) = (Instant::now(), limit_timeout(node_set.options.timeout));
         Self {
             node_set,
             kind,
-            start: Instant::now(),
+            start,
+            deadline: start + timeout,
             first_index,
             expected_count,
             target_count,
             hedge_count: 0,
             check_time: Instant::now() + HEDGE_CHECK_INTERVAL,
-            pause_duration: Duration::ZERO,
+            wait: AnswerWait::new(timeout, node_set.options.stall_timeout),
             pinned_index: None,
             worst_pinned_health: NodeHealth::Healthy,
             backoff_end: None,
@@ -158,13 +160,14 @@ impl<'a> Call<'a> {
         mut self,
         attempt: impl Fn(usize) -> F,
     ) -> Result<Vec<(usize, T)>, ClientError> {
-        let (node_set, deadline) = (self.node_set, self.start + limit_timeout(self.node_set.options.timeout));
+        let (node_set, deadline) = (self.node_set, self.deadline);
         let (mut requests, mut probes, mut answers) = (FuturesUnordered::new(), FuturesUnordered::new(), Vec::new());
-        let mut last_wake_time = self.start;
+        let mut restarted_index = None;
         loop {
             let mut wake_time = deadline.min(self.check_time);
             while requests.len() + answers.len() < self.target_count
-                && let Some((index, start_time)) = self.select_node(!answers.is_empty())
+                && let Some((index, start_time)) = (restarted_index.take().map(|index| (index, Instant::now())))
+                    .or_else(|| self.select_node(!answers.is_empty()))
             {
                 if start_time > Instant::now() {
                     wake_time = wake_time.min(start_time);
@@ -177,41 +180,44 @@ impl<'a> Call<'a> {
                 self.attempts.push(Attempt {
                     node_index: index,
                     start: Instant::now(),
+                    start_running_time: self.wait.running_time,
                     start_byte_count: node_set.get_node(index).count_received_bytes(),
                     state: AttemptState::Open(handle),
                 });
             }
-            let end_time = self.get_end_time(answers.len()).map_or(deadline, |end_time| end_time.min(deadline));
+            if let Some(remaining_wait) = self.get_remaining_wait(answers.len()) {
+                wake_time = wake_time.min(Instant::now() + remaining_wait);
+            }
             tokio::select! {
                 biased;
-                Some((index, result)) = requests.next() => match result {
-                    Ok(answer) => {
-                        self.record_answer(index);
-                        answers.push((index, answer));
+                Some((index, result)) = requests.next() => {
+                    self.wait.advance_clock();
+                    match result {
+                        Ok(answer) => {
+                            self.record_answer(index);
+                            answers.push((index, answer));
+                        }
+                        Err(error) if self.is_caused_by_pause(index, &error) => {
+                            self.wait.record_restart();
+                            restarted_index = Some(index);
+                            continue;
+                        }
+                        Err(error) => self.record_failure(index, error)?,
                     }
-                    Err(error) => self.record_failure(index, error)?,
-                },
+                }
                 Some(probed) = probes.next() => {
                     // A download that fills the link delays the probes.
                     self.target_count += usize::from(probed.is_ok() && !self.is_downloading());
                 }
-                () = sleep_until(wake_time.min(end_time)) => self.hedge_if_late(requests.len(), answers.len()),
+                () = sleep_until(wake_time) => self.hedge_if_late(requests.len(), answers.len()),
             }
-            let now = Instant::now();
-            let pause_duration = (now - std::mem::replace(&mut last_wake_time, now)).saturating_sub(MAX_WAKE_INTERVAL);
-            self.pause_duration += pause_duration;
-            let is_complete = answers.len() >= self.expected_count;
-            if is_complete || now >= deadline.min(end_time + pause_duration) {
-                // A pause that consumed the timeout must not let the fastest nodes decide alone (K4).
-                if !is_complete
-                    && now >= deadline
-                    && !self.pause_duration.is_zero()
-                    && self.get_end_time(answers.len()).is_some_and(|end_time| end_time > Instant::now())
-                {
-                    return Err(self.build_timeout());
-                }
-                self.mark_silent_nodes();
-                return if answers.is_empty() { Err(self.build_timeout()) } else { Ok(answers) };
+            let now = self.wait.advance_clock();
+            let is_complete =
+                answers.len() >= self.expected_count || self.get_remaining_wait(answers.len()) == Some(Duration::ZERO);
+            if is_complete || now >= deadline {
+                let is_success = is_complete || (!answers.is_empty() && self.wait.has_run_for_half_of_timeout());
+                self.mark_silent_nodes(is_success);
+                return if is_success { Ok(answers) } else { Err(self.build_timeout()) };
             }
         }
     }
@@ -246,21 +252,41 @@ impl<'a> Call<'a> {
         })
     }
 
-    /// When a call with `answer_count` answers stops waiting for more. `None` while it needs another.
-    fn get_end_time(&self, answer_count: usize) -> Option<Instant> {
+    /// How much longer a call with `answer_count` answers waits for more (K4). `None` while it needs another.
+    fn get_remaining_wait(&self, answer_count: usize) -> Option<Duration> {
         if answer_count == 0 || (answer_count == 1 && self.select_node(true).is_some()) {
             return None;
         }
-        let available_count = self.list_open().filter(|attempt| self.node_set.is_available(attempt.node_index)).count();
-        let is_minority = answer_count < self.list_open().count() || answer_count == available_count;
-        let delay = self.get_answer_timeout();
-        let get_delay = |attempt: &Attempt| match (is_minority, self.node_set.is_available(attempt.node_index)) {
-            // The fastest nodes must not decide alone, because they may be the ones that lie.
-            (true, _) => delay * 8 + self.pause_duration,
-            (false, true) => delay,
-            (false, false) => delay / 4,
+        let get_wait = |attempt: &Attempt| match self.is_known_silent(attempt.node_index) {
+            true => self.get_answer_timeout() / 4,
+            false => self.wait.get_full_wait(),
         };
-        Some(self.list_open().map(|attempt| attempt.start + get_delay(attempt)).max().unwrap_or_else(Instant::now))
+        Some(self.list_open().map(get_wait).max().unwrap_or_default().saturating_sub(self.wait.get_waited_time()))
+    }
+
+    fn is_known_silent(&self, node_index: usize) -> bool {
+        self.node_set.get_silence(node_index) >= self.wait.get_required_silence()
+    }
+
+    /// Only such a request records and clears silences, because the duration of a download depends on its size.
+    fn is_read_at_several_nodes(&self) -> bool {
+        self.kind == RequestKind::Read && self.expected_count > 1
+    }
+
+    /// Without the client's pauses.
+    fn get_running_duration(&self, attempt: &Attempt) -> Duration {
+        self.wait.running_time - attempt.start_running_time
+    }
+
+    /// The timeouts of a connection include the client's pauses, so their expiry can say nothing about the node.
+    fn is_caused_by_pause(&self, node_index: usize, error: &ClientError) -> bool {
+        let is_mostly_paused = |attempt: &Attempt| attempt.start.elapsed() > self.get_running_duration(attempt) * 2;
+        self.expected_count > 1
+            && matches!(
+                error,
+                ClientError::Connect { .. } | ClientError::Transport { .. } | ClientError::Timeout { .. }
+            )
+            && self.list_open().any(|attempt| attempt.node_index == node_index && is_mostly_paused(attempt))
     }
 
     fn finish_attempt(&mut self, node_index: usize, state: AttemptState) {
@@ -276,6 +302,10 @@ impl<'a> Call<'a> {
             return Err(error);
         }
         self.node_set.record_error(node_index, &error);
+        // Otherwise every request would wait for the connection timeout of an unreachable node.
+        if !is_permanent(&error) && self.wait.get_waited_time() >= self.wait.get_full_wait() / 2 {
+            self.record_silence(node_index, self.wait.get_full_wait());
+        }
         let delay = if is_permanent(&error) { MAX_RETRY_DELAY } else { error.get_retry_after() };
         // From the attempt's start, so that a request that has waited for a height is repeated at once.
         let attempt = self.attempts.iter().find(|attempt| attempt.node_index == node_index);
@@ -309,7 +339,12 @@ impl<'a> Call<'a> {
         let (node_set, now) = (self.node_set, Instant::now());
         self.check_time = now + HEDGE_CHECK_INTERVAL;
         let Some(&Attempt { node_index, start, .. }) = self.list_open().last() else { return };
-        let is_late = now >= start + node_set.get_hedge_delay(self.kind, self.hedge_count);
+        let mut hedge_delay = node_set.get_hedge_delay(self.kind, self.hedge_count);
+        if self.kind == RequestKind::Download && self.hedge_count == 0 {
+            // A second node must get the request in time to answer it.
+            hedge_delay = hedge_delay.min((self.deadline - self.start) / 3);
+        }
+        let is_late = now >= start + hedge_delay;
         if (is_late || node_set.get_health(node_index) != NodeHealth::Healthy)
             && answer_count < 2
             && !self.is_downloading()
@@ -324,6 +359,10 @@ impl<'a> Call<'a> {
 
     fn record_answer(&mut self, node_index: usize) {
         self.finish_attempt(node_index, AttemptState::Answered);
+        self.wait.record_answer();
+        if self.is_read_at_several_nodes() {
+            self.node_set.set_silence(node_index, Duration::ZERO);
+        }
         let Some(position) = self.attempts.iter().position(|attempt| attempt.node_index == node_index) else { return };
         let latency = self.attempts[position].start.elapsed();
         self.node_set.record_latency(self.kind, latency);
@@ -339,8 +378,7 @@ impl<'a> Call<'a> {
         }
     }
 
-    /// How long a request for several answers waits for an available node (K4). It does not follow the measured
-    /// latency, which the fastest nodes control.
+    /// When an answer is overdue. It does not follow the measured latency, which the fastest nodes control.
     fn get_answer_timeout(&self) -> Duration {
         match self.kind {
             RequestKind::Read => self.node_set.options.stall_timeout / 2,
@@ -349,11 +387,22 @@ impl<'a> Call<'a> {
     }
 
     /// A short process ends before a probe can time out, so an overdue read counts as a failed probe.
-    fn mark_silent_nodes(&self) {
+    fn mark_silent_nodes(&self, is_success: bool) {
         for attempt in self.list_open() {
-            if self.kind == RequestKind::Read && attempt.start.elapsed() >= self.get_answer_timeout() {
-                self.node_set.set_available(attempt.node_index, false);
+            let (index, silence) = (attempt.node_index, self.get_running_duration(attempt));
+            if self.kind == RequestKind::Read && silence >= self.get_answer_timeout() {
+                self.node_set.set_available(index, false);
             }
+            if is_success && silence >= self.wait.get_required_silence() {
+                self.record_silence(index, silence);
+            }
+        }
+    }
+
+    /// A record is not renewed, so that a node that has become slow instead of silent is awaited again.
+    fn record_silence(&self, node_index: usize, duration: Duration) {
+        if self.is_read_at_several_nodes() && !self.is_known_silent(node_index) {
+            self.node_set.set_silence(node_index, duration);
         }
     }
 

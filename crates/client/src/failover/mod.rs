@@ -1,5 +1,6 @@
 //! The hedging and failover policy of `spec/client.md`: which node gets a request, and when another gets it too.
 
+mod answer_wait;
 mod budget;
 mod health;
 mod hedging;
@@ -98,11 +99,13 @@ impl NodeSet {
             return Err(ClientError::Config("at least one node URL is required".into()));
         }
         let unavailable_file = options.state.create_directory(chain_id)?.as_deref().map(UnavailableFile::new);
-        let expiries = unavailable_file.as_ref().map(UnavailableFile::read_expiries).unwrap_or_default();
+        let document = unavailable_file.as_ref().map(UnavailableFile::read_document).unwrap_or_default();
         let max_open_reads =
             (MAX_OPEN_READS / clients.len()).clamp(*OPEN_READS_PER_NODE.start(), *OPEN_READS_PER_NODE.end());
         let build_node = |client: RawClient| {
-            Node::new(expiries.get(client.get_url()).copied().unwrap_or(0), client.with_read_limit(max_open_reads))
+            let expiry_ms = document.unavailable_until_ms.get(client.get_url()).copied().unwrap_or(0);
+            let silence = document.silences.get(client.get_url()).copied().unwrap_or_default();
+            Node::new(expiry_ms, silence, client.with_read_limit(max_open_reads))
         };
         Ok(Self {
             nodes: clients.into_iter().map(build_node).collect(),

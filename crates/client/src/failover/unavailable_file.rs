@@ -1,5 +1,4 @@
-//! Carries the list of unavailable nodes to the next process. It only orders nodes, so errors and lost updates are
-//! ignored.
+//! Carries the unavailable and silent nodes to the next process. A lost entry only costs time, so errors are ignored.
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -12,11 +11,20 @@ use crate::store::{STATE_VERSION, replace_file};
 /// How long a node is asked last, unless it answers earlier.
 pub(super) const UNAVAILABLE_DURATION_MS: u64 = 60_000;
 
-#[derive(Serialize, Deserialize)]
-struct Document {
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Document {
     version: u32,
     /// By node URL, in Unix milliseconds.
-    unavailable_until_ms: BTreeMap<String, u64>,
+    pub unavailable_until_ms: BTreeMap<String, u64>,
+    #[serde(default)]
+    pub silences: BTreeMap<String, Silence>,
+}
+
+/// How long a node left a read unanswered that another node answered (K4).
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(super) struct Silence {
+    pub duration_ms: u64,
+    pub until_ms: u64,
 }
 
 pub(super) struct UnavailableFile(PathBuf);
@@ -30,19 +38,20 @@ impl UnavailableFile {
         Self(directory.join("nodes.json"))
     }
 
-    pub fn read_expiries(&self) -> BTreeMap<String, u64> {
+    pub fn read_document(&self) -> Document {
         let document = std::fs::read(&self.0).ok().and_then(|bytes| serde_json::from_slice::<Document>(&bytes).ok());
-        let document = document.filter(|document| document.version == STATE_VERSION);
-        let (mut expiries, now_ms) =
-            (document.map(|document| document.unavailable_until_ms).unwrap_or_default(), get_time_ms());
+        let mut document = document.filter(|document| document.version == STATE_VERSION).unwrap_or_default();
+        let now_ms = get_time_ms();
         // The upper bound discards an entry from before the clock was set back.
-        expiries.retain(|_, expiry_ms| (now_ms..=now_ms + UNAVAILABLE_DURATION_MS).contains(expiry_ms));
-        expiries
+        let valid_ms = now_ms..=now_ms + UNAVAILABLE_DURATION_MS;
+        document.unavailable_until_ms.retain(|_, expiry_ms| valid_ms.contains(expiry_ms));
+        document.silences.retain(|_, silence| valid_ms.contains(&silence.until_ms));
+        document
     }
 
-    pub fn write_expiry(&self, url: &str, expiry_ms: u64) {
-        let mut unavailable_until_ms = self.read_expiries();
-        unavailable_until_ms.insert(url.into(), expiry_ms);
-        let _ = replace_file(&self.0, &Document { version: STATE_VERSION, unavailable_until_ms });
+    pub fn update_document(&self, update: impl FnOnce(&mut Document)) {
+        let mut document = Document { version: STATE_VERSION, ..self.read_document() };
+        update(&mut document);
+        let _ = replace_file(&self.0, &document);
     }
 }
