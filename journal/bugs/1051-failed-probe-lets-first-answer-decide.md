@@ -8,7 +8,7 @@ Found by a model tester of the fix of bug 1050. The command of 04284e4 has it to
 **Cause** (the tester's reading of the code). The probe's timeout of 750 ms marks the honest node unavailable. `is_minority` is then false, so the wait of K4 is only 94 ms.
 
 **Fix.** K4 has one rule in both languages: after the first answer, a request waits for every other node for 3 s of the client's running time. Neither probes nor majorities shorten it.
-Only a node that such a wait has already found silent is not awaited again, for 60 s.
+Only a node that such a wait has already found silent is not awaited again, for 60 s. `hold post` and `hold void` now survey before their lookup, whose half of the timeout that wait could use.
 
 | Option, compared by reasoning | Result |
 |---|---|

@@ -116,6 +116,16 @@ def test_bug_883_steps_of_a_rust_call_share_its_timeout(cluster):
     assert min(durations_s) >= TIMEOUT_S and max(durations_s) < MAX_DURATION_S, durations_s
 
 
+def test_bug_1051_wait_for_a_silent_node_leaves_time_for_the_lookup_of_a_post(cluster):
+    sender, reference = open_account(cluster, 100), uuid.uuid4()
+    options = f"--from={sender.id} --amount=3"
+    cluster.run_command(f"hold create {options} --to=2 --reference={reference} --key={sender.key_path}")
+    cluster.run_command(f"hold post {reference} {options} --key={sender.key_path}")
+    nodes = [cluster.get_url(0), start_http_proxy(cluster, lambda *_: time.sleep(20))]
+    # Without the key, only the lookup can report the post.
+    cluster.run_command(f"hold post {reference} {options} --timeout=6", nodes=nodes)
+
+
 def test_bug_923_lookup_and_submission_of_a_post_share_its_timeout(cluster):
     url = start_http_proxy(cluster, lambda path, body, forward: OVERLOADED if body else forward(0))
     line = f"hold post {uuid.uuid4()} --from=1 --amount=3 --timeout={TIMEOUT_S}"

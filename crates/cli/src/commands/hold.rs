@@ -74,6 +74,8 @@ impl ReleaseArguments {
         let report = Report::prepare_output(&self.options.result)?;
         let client = mark_unknown(self.options.result.build_client())?;
         let decide_release = async {
+            // The survey's wait for a silent node must not use the lookup's time. The next steps report its errors.
+            let _ = client.get_signing_height().await;
             // A hold is released once, so sending is safe even if this lookup misses the release.
             let lookup = client.find_claimed_release(self.from, action);
             let lookup_timeout = self.options.result.get_timeout() / 2;
