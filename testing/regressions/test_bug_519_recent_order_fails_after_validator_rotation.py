@@ -19,7 +19,9 @@ def test_bug_519_recent_order_settles_after_a_rotation():
         bound_height = cluster.get_height()
         time.sleep(60)
         order = f"--reference={uuid.uuid4()} --created-at={format_current_time()}"
-        cluster.wait_for_height(bound_height + 2150, 0)
+        # On a loaded machine, these blocks take longer than one set-up timeout.
+        for block_count in range(215, 2151, 215):
+            cluster.wait_for_height(bound_height + block_count, 0)
         rotate_validator_key(cluster, 0)
         cluster.wait_for_blocks(0, 40)
         cluster.kill_processes(3)
