@@ -4,6 +4,7 @@ A model tester suspected it from the code, and a model-written test showed it (1
 
 **How it shows.** A former primary waits as a standby while a third of the stake rotates keys and the peers prune its newest block. It exits 20 s after its state sync at the failback, and advises an empty `data_dir`.
 That frees the signer, but the validator has no node until an operator acts.
+A validator that was restored from a backup of before every key's rotation exited likewise, in the second of two restores with pruning peers (measured). Without pruning, 10 of 10 restores synced.
 
 **Cause.** A node without the signer has no peers, so its ledger ages. Former keys signed its newest block, and no peer can confirm it or link it to the synced state (Y11).
 
