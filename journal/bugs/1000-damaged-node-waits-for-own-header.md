@@ -1,4 +1,4 @@
-# Bug 1000 (open): a damaged validator waits for a header that only it stores
+# Bug 1000: a damaged validator waits for a header that only it stores
 
 A model tester found it, as remaining cases of bugs 931 and 967. The first case is also in 04284e4.
 
@@ -15,6 +15,11 @@ The halts of bugs [1020](1020-damaged-node-alone-stores-rotation.md) and [1021](
 **Other options** (by reasoning). Trusting the parent instead would admit a peer that has another block at the newest height, and fail where peers have pruned the parent.
 Fetching a gap from every peer would let a second network of former keys fill it (bug 911).
 
-**Fix to try.** The model tester of bug 1022 suggests adding a rule to that attempt: take no state above the trusted height from a peer that has not supplied the header. No time was left to test it.
+**Fix** (Y11). The node no longer needs a peer that has the trusted height. It follows the hash chain down from that header, through its own log and any peer's, and stores a block or a state
+of those heights only if that chain has its hash. So any peer may supply them. A higher state still comes only from a peer that supplied the header, which bug 1022 lacked.
+Waiting nodes exchange headers by a new request, whose answer no peer counts as a confirmation. This rule also fixes bugs 911, 931, 1020, 1021 and 1031.
 
-**Test.** `testing/regressions/test_bug_1000_*`, an expected failure. The aged case can pass, since its set-up does not always leave the peers lower.
+**Cost** (counted). One or two header requests and 32 bytes of memory for each height between the trusted header and the node's state, or the lowest peer's head.
+While it waits, a node requests a digest twice a second from each peer without the header.
+
+**Test.** `testing/regressions/test_bug_1000_*`. The single and aged cases can pass without the fix, since their set-up does not always leave the peers lower.

@@ -1,4 +1,4 @@
-# Bug 1009 (open): a node that joined only on the abandoned branch passes that branch to an emptied validator
+# Bug 1009: a node that joined only on the abandoned branch passes that branch to an emptied validator
 
 A model tester found it in 0611410e, the fix of bugs 994 and 995. It widens the open case of bug 963. 04284e4 was not run.
 
@@ -8,7 +8,8 @@ It did not before 0611410e, without the join, or with the other validators runni
 
 **Cause.** Up to `resolved_fork_height`, only validators are sources of blocks (F7). `verify_later_validator` accepts the peer's own transitions as proof, and these can be of the abandoned branch.
 
-**Why it is open.** No fix was tried. Both branches have valid certificates, so an emptied node cannot distinguish them without a setting that names a block of the kept branch.
-Reverting 0611410e would bring back bugs 994 and 995, which the tester judged to be worse.
+**Fix** (F7). For an emptied node, a peer's own transitions prove nothing. [Bug 963](963-abandoned-state-replaces-kept-branch.md) has the rule.
 
-**Test.** `testing/regressions/test_bug_1009_*`, which is expected to fail. It passed on a build from before 0611410e.
+**Cost** (not measured). A single rotated holder of the kept branch (bug 994) looks the same as this joiner, so emptied validators need the runbook's `trusted_header` to sync from it.
+
+**Test.** `testing/regressions/test_bug_1009_*`.

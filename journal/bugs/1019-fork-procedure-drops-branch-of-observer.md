@@ -12,7 +12,7 @@ A model tester found it.
 - Syncing from the observer would reopen bug 963, because its certificates do not show which branch was kept.
 - Refusing to start without `trusted_header` would break the procedure where a validator has the kept branch.
 
-**Limit.** `node rejoin` still starts from the genesis if no connected peer proves a block (bug 994).
+The fix of [bug 1030](1030-validators-extend-prefix-of-kept-branch.md) has since extended this rule to every prefix, and removed the exception for a permit.
 
 **Test.** `test_bug_1019_validators_follow_the_kept_branch` fails without the fix. The tests of bugs 418 (in `crates/replica`), 964, 995 and 1009 build a branch from the genesis, and now set `resolved_fork_height` after the first blocks.
 

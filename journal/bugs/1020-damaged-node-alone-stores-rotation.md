@@ -1,4 +1,4 @@
-# Bug 1020: a validator without checkpoints halts the chain if only it stores its rotation (open)
+# Bug 1020: a validator without checkpoints halts the chain if only it stores its rotation
 
 A model tester found it. It is a case of [bug 1000](1000-damaged-node-waits-for-own-header.md) that the reverted fix 23a96270 missed.
 
@@ -7,9 +7,6 @@ It stayed at height 0, and its peers one block below the rotation. With its chec
 
 **Cause** (by reading). The rotation is a trusted header, and `TrustedPeers::from_epoch_end` lists only the peers that supply it.
 
-**Why it is open.** No time was left to test a fix, and none was tried.
+**Fix and cost.** Those of [bug 1000](1000-damaged-node-waits-for-own-header.md). A state that hashes link to a stored header also needs no confirmation of the stored history.
 
-**Fix to try.** Apply a fix of bug 1000 there too, after ensuring that a lower peer can supply no state above the header.
-
-**Test.** `testing/regressions/test_bug_1020_*.py`: a case that is marked as expected to fail, and its control.
-The set-up is repeated if a peer also stores the rotation, which happened in one of the first two runs.
+**Test.** `testing/regressions/test_bug_1020_*.py`, with a control. The set-up is repeated if a peer also stores the rotation.

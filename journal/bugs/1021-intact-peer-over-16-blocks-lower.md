@@ -1,4 +1,4 @@
-# Bug 1021: nodes without checkpoints do not recover from a peer over 16 blocks lower (open)
+# Bug 1021: nodes without checkpoints do not recover from a peer over 16 blocks lower
 
 A model tester found it. It is a case of [bug 1000](1000-damaged-node-waits-for-own-header.md) that the reverted fix 23a96270 missed.
 
@@ -7,8 +7,6 @@ After all had restarted, finality did not resume in 50 s. Without `trusted_heade
 
 **Cause** (by reading). `TrustedPeers` lists no peer below the newest stored header, at any distance. The reverted fix listed those at most 16 blocks lower.
 
-**Why it is open.** No time was left to test a fix, and none was tried.
+**Fix and cost.** Those of [bug 1000](1000-damaged-node-waits-for-own-header.md).
 
-**Fix to try.** Compare the peer's tip with the stored block of that height, and take no state above the trusted height from that peer ([bug 1022](1022-lower-peer-bypasses-trusted-header.md)).
-
-**Test.** `testing/regressions/test_bug_1021_*.py`: a case that is marked as expected to fail, and its control.
+**Test.** `testing/regressions/test_bug_1021_*.py`, with a control.

@@ -12,9 +12,7 @@ A model tester found it on a615e57. 04284e4 has it too.
 
 **Cost.** Each start and each state sync reads `membership.log` once or twice more (not measured).
 
-**Limits.** A peer that relays the true transition's hash can still supply a state or blocks of former keys below that transition. The node then stops at the transition, unless a true state replaces them first.
-It runs no replica and answers no read meanwhile, so the harm is a restart on an empty directory. The peer needs a former quorum's keys and admission to the mesh. This is open, with an expected failure in `crates/sync/tests/sync/conflicts.rs`.
-A fix must verify the hash chain from the transition downwards before it stores anything. That was not attempted: nodes that wait for each other ([bug 931](931-damaged-blocks-below-rotation-stop-every-node.md)) would have to serve unconfirmed headers, which peers count as confirmations.
-Refusing every state below the transition is no fix: it leaves the blocks, and the newest checkpoint of every peer can precede the transition.
+**Second fix.** A peer that relayed the true transition's hash could still supply a state or blocks of former keys below it, after which the node needed an empty directory.
+The node now verifies the hash chain from the transition downwards before it stores anything ([bug 1000](1000-damaged-node-waits-for-own-header.md)).
 
-**Test.** `test_bug_911_*` in `testing/regressions`.
+**Test.** `test_bug_911_*` in `testing/regressions` and `crates/sync/tests/sync/conflicts.rs`.

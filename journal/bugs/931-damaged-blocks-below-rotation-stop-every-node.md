@@ -12,9 +12,6 @@ A model tester found it. The first cause came with the fix of bug 911. 04284e4 h
 
 **Cost.** Up to 4 s and one opening of the ledger for each gap above which no peer supplies blocks (counted).
 
-**Limits.** A waiting node serves only if it stores the trusted header (see bug 967), and only to peers that wait for the same header.
-So nodes with different `trusted_header` settings still wait for each other, which an expected-failure test shows.
-Another shows the halt if the only holders of a block have lost the block of a new `trusted_header`.
-The fix of [bug 1000](1000-damaged-node-waits-for-own-header.md) covered the first case, and was reverted.
+**Second fix.** Nodes still waited for each other if their trusted headers differed, or if the block of that header was damaged. The fix of [bug 1000](1000-damaged-node-waits-for-own-header.md) covers both.
 
 **Test.** `testing/regressions/test_bug_931_*.py`.

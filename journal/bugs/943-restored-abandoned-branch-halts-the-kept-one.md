@@ -17,6 +17,6 @@ Ignoring such votes and evidence at their receivers was rejected by argument: it
 **Open.** If the restored validator starts together with the others, the chain still halts. The fix's commit changed the test to restore it into a running network, and a model tester restored the first case.
 On 47d2cf16 no block followed in 4 of 4 runs (observed for 8 to 60 s), of which one started the restored validator 5 s later. `node rejoin` at the three others ended the halt (1 run).
 By reading, G12 makes their records incomplete, because they had seen their own votes of the abandoned branch. They then need a statement of every validator (C18), and one from that branch never counts.
-No fix was tried. The case is an expected failure.
+Counting that statement would be unsafe: its height is unproven, so it could as well come from a holder of later kept blocks (bug 1030). Such a validator equals an absent one, which also needs the rejoin. The case is an expected failure.
 
 **Limits.** A Byzantine validator that kept the abandoned branch can still send both. The signatures are genuine.

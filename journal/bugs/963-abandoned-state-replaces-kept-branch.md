@@ -18,8 +18,14 @@ Once the kept branch has one new block, it is newer than the whole abandoned one
 
 **Cost** (not measured). Up to `resolved_fork_height`, an observer is no source of states or blocks.
 
-**Open.** A node that has no block newer than the abandoned branch, such as an emptied one, can still take that branch from a *validator* that runs on it, against steps 4 and 5 of the runbook.
-F5 keeps it from answering, unless a supermajority is on that branch. That case is an expected failure. A fix needs a setting that names a block of the kept branch.
-[Bug 1009](1009-abandoned-joiner-supplies-blocks.md) extends the case to a node that joined only on the abandoned branch.
+**Second fix** (F7). An emptied node took the abandoned branch from a validator that still ran on it. It now syncs only from validators whose head is newer than its start or is held by a supermajority, or by hashes from its trusted header.
+And before the kept branch's first new block, validators installed a newer abandoned state, because they confirmed each other's stored header. A third of the stake must now supply the state's header too, or hashes must link both.
+Otherwise the node discards the state. Exiting instead would let one validator stop all others, with the advice to delete the kept branch.
+
+**Its cost** (not measured). In a halt below `resolved_fork_height`, an emptied node needs `trusted_header` unless its peers have over two thirds of the stake.
+Lagging validators whose head a smaller holder has pruned need an empty `data_dir`.
+
+**Open.** A node with only blocks from before the fork, and without `trusted_header`, can still take the abandoned blocks from a validator that runs on them. That case is an expected failure.
+The rule for emptied nodes would halt a restore of all validators, in which the others must sync from the one with the newest backup.
 
 **Tests.** `test_bug_963_*` in `testing/regressions` and `crates/replica/src/block_sync/tests.rs`.

@@ -12,6 +12,7 @@ A model tester found it. The fix of bug 940 caused it.
 
 **Limit.** A wrong header cannot be told from a pruned one if no connected peer answers with that height within 2 s. A peer with a former quorum's keys can stop a standby whose header is pruned.
 An expected-failure test shows the first case.
+It has no fix that keeps bug 940 fixed: once a height is pruned everywhere, a right and a wrong hash get the same answers. The standby then follows the chain that its own signer has verified since the standby's start.
 
 **Test.** `testing/regressions/test_bug_973_*`. It failed without the fix.
 

@@ -1,4 +1,4 @@
-# Bug 999: after a restore of all validators, one that was down cannot catch up (open)
+# Bug 999: after a restore of all validators, one that was down cannot catch up
 
 A model tester found it with bug 942.
 
@@ -7,6 +7,8 @@ It exits with "the chain has forked". With `resolved_fork_height`, which the bac
 
 **Cause.** The store holds two certified blocks of that height. The node accepts its own only if peers confirm it or link it to the synced state (Y11), and peers serve no archived block.
 
-**Option** (by reasoning, not built). The node could follow the hash chain through the store, from the synced state down to its block.
+**Fix** (Y11). Where the peers' headers end, the node follows the hash chain through the store, down to its block. Hashes select the branch, so the store need not be trusted.
 
-**Test.** `testing/regressions/test_bug_999_*` is an expected failure.
+**Cost** (counted). The node waits 20 s for its peers, and then reads every archived block of its outage. It does so only where it would otherwise exit.
+
+**Test.** `testing/regressions/test_bug_999_*`.

@@ -9,7 +9,7 @@ from cluster import Cluster
 from cluster_operations import override_address, rotate_validator_key
 from polling import poll_until
 from proxies import TcpProxy
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 
 def restart_with_header(cluster, has_trigger):
@@ -85,7 +85,6 @@ def prepare_aged_case(cluster, has_trigger):
 
 
 @pytest.mark.extended("takes two minutes")
-@mark_known_bug(1000)
 @pytest.mark.parametrize(
     "prepare_case", [prepare_single_case, prepare_aged_case, prepare_header_case, prepare_rotation_case]
 )

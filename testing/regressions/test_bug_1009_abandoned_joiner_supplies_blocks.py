@@ -5,12 +5,11 @@ import shutil
 from cluster import Cluster
 from cluster_operations import add_observer
 from polling import poll_until, wait_for_value
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 JOINER = 4
 
 
-@mark_known_bug(1009)
 def test_bug_1009_emptied_validator_takes_no_blocks_from_a_joiner_of_the_abandoned_branch():
     with Cluster(interval_ms=200) as cluster:
         add_observer(cluster, JOINER)

@@ -9,7 +9,7 @@ from cluster import Cluster
 from cluster_operations import override_address, prepare_rotation
 from polling import poll_until
 from proxies import TcpProxy
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 PEERS = (1, 2, 3)
 MAX_SETUP_ATTEMPTS = 12
@@ -47,7 +47,7 @@ def crash_at_rotation(cluster: Cluster) -> int | None:
 
 
 @pytest.mark.extended("needs a crash within 0.4 s of a block")
-@pytest.mark.parametrize("loses_checkpoints", [False, pytest.param(True, marks=mark_known_bug(1020))])
+@pytest.mark.parametrize("loses_checkpoints", [False, True])
 def test_bug_1020_finality_resumes(loses_checkpoints):
     for _ in range(MAX_SETUP_ATTEMPTS):
         with Cluster("--max-lifetime-ms=5000", interval_ms=50) as cluster:

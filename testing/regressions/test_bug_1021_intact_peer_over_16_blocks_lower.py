@@ -6,11 +6,11 @@ import pytest
 
 from cluster import Cluster
 from polling import poll_until
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 
 @pytest.mark.extended("its cases take about a minute")
-@pytest.mark.parametrize("has_trusted_header", [False, pytest.param(True, marks=mark_known_bug(1021))])
+@pytest.mark.parametrize("has_trusted_header", [False, True])
 def test_bug_1021_finality_resumes(has_trusted_header):
     with Cluster("--max-lifetime-ms=5000", interval_ms=50) as cluster:
         cluster.configure_nodes({"storage.checkpoint_interval": 8, "storage.retain_heights": 128})

@@ -28,6 +28,15 @@ def keep_branch(cluster: Cluster, holder: int, has_trusted_header: bool = True) 
     return int(status["height"])
 
 
+def restart_with_kept_head(cluster: Cluster, holder: int) -> None:
+    wait_for_value(lambda: "set trusted_header to its head" in cluster.read_log(1))
+    cluster.wait_for_height(1, holder)
+    status = cluster.wait_for_json(holder, "/v1/status")
+    cluster.stop_processes(*cluster.indexes)
+    cluster.configure_nodes({"trusted_header": f"{status['height']}:{status['block_hash']}"})
+    cluster.start_nodes(*cluster.indexes)
+
+
 def add_holder_as_validator(cluster: Cluster) -> None:
     cluster.run_command("key generate joiner-operator.key")
     cluster.run_command(
@@ -41,7 +50,7 @@ def add_holder_as_validator(cluster: Cluster) -> None:
     cluster.record_change("membership propose add entry.json")
 
 
-@pytest.mark.parametrize("has_trusted_header", [True, pytest.param(False, marks=mark_known_bug(1030))])
+@pytest.mark.parametrize("has_trusted_header", [True, False])
 def test_bug_1030_validators_do_not_extend_a_prefix_of_the_kept_branch(has_trusted_header):
     with Cluster(interval_ms=100) as cluster:
         add_observer(cluster, HOLDER)
@@ -64,11 +73,50 @@ def test_bug_1030_validators_do_not_extend_a_prefix_of_the_kept_branch(has_trust
         cluster.start_nodes(*cluster.indexes)
         poll_until(lambda: cluster.get_height(0) > kept_height, 15)
         cluster.start_nodes(HOLDER)
+        if not has_trusted_header:
+            assert cluster.get_height(0) < kept_height, "the validators extended the prefix"
+            restart_with_kept_head(cluster, HOLDER)
         cluster.wait_for_height(kept_height + 15, *cluster.indexes)
         balance = cluster.get_balance(9)
         with check_regression():
             assert balance == expected_balance
         cluster.wait_for_height(kept_height + 15, HOLDER)
+
+
+def test_bug_1030_no_intact_record_restart_or_rejoin_lets_validators_extend_a_prefix():
+    with Cluster(interval_ms=100) as cluster:
+        add_observer(cluster, HOLDER)
+        cluster.start_nodes(HOLDER)
+        cluster.start_network()
+        cluster.wait_for_height(10, HOLDER, 3)
+        cluster.stop_processes(3)
+        cluster.wait_for_blocks(0, 3)
+        cluster.run_command("transfer --from=1 --to=9 --amount=100")
+        expected_balance = cluster.get_balance(9)
+        cluster.wait_for_height(cluster.get_height(0) + 3, HOLDER)
+        cluster.stop_processes(0, 1, 2, HOLDER)
+        cluster.start_nodes(3)
+        prefix_height = wait_for_value(lambda: cluster.get_height(3))
+        prefix_header = f"{prefix_height}:{cluster.get_status(3, 'block_hash')}"
+
+        # The emptied validators sync the prefix of validator 3, which exceeds `resolved_fork_height`, one at a time.
+        for index in range(3):
+            shutil.rmtree(cluster.get_data_directory(index))
+            cluster.configure_nodes({"replica.resolved_fork_height": 5, "trusted_header": prefix_header}, index)
+            cluster.start_nodes(index)
+            cluster.wait_for_height(prefix_height, index)
+            cluster.stop_processes(index)
+        cluster.configure_nodes({"trusted_header": None})
+        cluster.start_nodes(0, 1, 2)
+        cluster.wait_for_height(prefix_height, 0, 1, 2)
+        for index in range(3):
+            cluster.start_command(f"node rejoin --config=nodes/{index}/node.toml --operator-key=operators/{index}.key")
+        assert not poll_until(lambda: cluster.get_height(0) > prefix_height + 1, 15), "they extended the prefix"
+
+        cluster.start_nodes(HOLDER)
+        restart_with_kept_head(cluster, HOLDER)
+        cluster.wait_until_voting(*cluster.indexes)
+        assert cluster.get_balance(9) == expected_balance
 
 
 @pytest.mark.parametrize("is_pruned", [False, True])
@@ -85,7 +133,6 @@ def test_bug_1030_rotated_validator_supplies_the_branch_of_the_trusted_header(is
         assert poll_until(lambda: min(map(cluster.get_height, cluster.indexes)) > kept_height + 15, 60)
 
 
-@mark_known_bug(1031)
 def test_bug_1031_pruned_observer_supplies_the_branch_of_the_trusted_header():
     with Cluster(interval_ms=50) as cluster:
         add_observer(cluster, HOLDER)
@@ -96,21 +143,8 @@ def test_bug_1031_pruned_observer_supplies_the_branch_of_the_trusted_header():
         cluster.wait_for_pruning(1, HOLDER)
         kept_height = keep_branch(cluster, HOLDER)
         cluster.start_nodes(HOLDER, *cluster.indexes)
-
-        def have_validators_synced() -> bool:
-            return all(cluster.get_height(index) >= kept_height for index in cluster.indexes)
-
-        has_synced = poll_until(have_validators_synced, 20)
-        # The sync must succeed without `resolved_fork_height`. With an abandoned branch, this is unsafe (bug 1047).
-        for fork_height in () if has_synced else (None, kept_height + 10):
-            cluster.stop_processes(*cluster.indexes)
-            cluster.configure_nodes({"replica.resolved_fork_height": fork_height})
-            cluster.start_nodes(*cluster.indexes)
-            wait_for_value(have_validators_synced)
-            cluster.wait_until_voting(*cluster.indexes)
+        assert poll_until(lambda: min(map(cluster.get_height, cluster.indexes)) >= kept_height, 20)
         cluster.wait_for_height(kept_height + 15, HOLDER, *cluster.indexes)
-        with check_regression():
-            assert has_synced
 
 
 @pytest.mark.extended("takes about a minute")

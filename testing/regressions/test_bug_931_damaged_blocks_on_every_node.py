@@ -6,7 +6,7 @@ from cluster import Cluster
 from cluster_operations import rotate_validator_key
 from polling import poll_until
 from process_faults import flip_bit
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 
 @pytest.mark.parametrize("has_rotation", [False, True])
@@ -40,7 +40,7 @@ def test_bug_931_nodes_repair_each_other(has_rotation):
 @pytest.mark.extended("takes over a minute")
 @pytest.mark.parametrize(
     ("trusted_height", "height_step"),
-    [(140, 0), pytest.param(140, 1, marks=mark_known_bug(931)), pytest.param(100, 0, marks=mark_known_bug(931))],
+    [(140, 0), (140, 1), (100, 0)],
 )
 def test_bug_931_nodes_with_trusted_headers_repair_each_other(trusted_height, height_step):
     with Cluster(interval_ms=50) as cluster:

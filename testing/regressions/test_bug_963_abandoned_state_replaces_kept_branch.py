@@ -85,16 +85,60 @@ def test_bug_963_validators_install_no_state_of_the_abandoned_branch(source):
 
 
 @pytest.mark.extended("takes over a minute")
-@mark_known_bug(963)
-def test_bug_963_emptied_node_takes_no_abandoned_branch_from_a_restored_validator():
+@pytest.mark.parametrize("has_common_prefix", [False, pytest.param(True, marks=mark_known_bug(963))])
+def test_bug_963_emptied_node_takes_no_abandoned_branch_from_a_restored_validator(has_common_prefix):
     with Cluster("--max-lifetime-ms=10000", interval_ms=50) as cluster:
         keep_shorter_branch(cluster)
         cluster.stop_processes(0, 3)
         height = cluster.get_height(1)
         restore_directory(cluster, 0, "abandoned")
         shutil.rmtree(cluster.get_data_directory(3))
+        if has_common_prefix:
+            shutil.copytree(cluster.directory / "backup-0", cluster.get_data_directory(3))
+            (cluster.get_data_directory(3) / "signing").unlink()
         cluster.start_nodes(0)
         wait_for_value(lambda: cluster.get_height(0) > height + 200)
         cluster.start_nodes(3)
         with check_regression():
             assert not poll_until(lambda: cluster.get_height(3) > height + 200, 20)
+
+
+@pytest.mark.extended("takes over a minute")
+def test_bug_963_validators_install_no_newer_state_of_the_abandoned_branch():
+    with Cluster("--max-lifetime-ms=5000", interval_ms=50) as cluster:
+        cluster.configure_nodes({"storage.checkpoint_interval": 4, "storage.retain_heights": 128})
+        cluster.start_network()
+        cluster.wait_for_height(5, *cluster.indexes)
+        cluster.stop_processes(*cluster.indexes)
+        for index in cluster.indexes:
+            cluster.copy_data_directory(index, cluster.directory / f"backup-{index}")
+        cluster.start_network()
+        cluster.run_command(f"transfer --from=1 --to=9 --amount={AMOUNT}")
+        expected_balance = cluster.get_balance(9)
+        cluster.wait_for_height(cluster.get_height(0), *cluster.indexes)
+        cluster.stop_processes(0)
+        kept_height = cluster.get_height(1) + 10
+        cluster.stop_processes(1, 2, 3)
+        for index in cluster.indexes:
+            cluster.copy_data_directory(index, cluster.directory / f"kept-{index}")
+            restore_directory(cluster, index, f"backup-{index}")
+        cluster.start_network()
+        cluster.wait_for_pruning(kept_height + 64, 0)
+        fork_height = cluster.get_height(0) + 50
+        cluster.stop_processes(*cluster.indexes)
+
+        # Validator 0 stays on the abandoned branch, whose blocks are all newer than the kept head.
+        cluster.configure_nodes({"replica.resolved_fork_height": fork_height})
+        for index in (1, 2, 3):
+            restore_directory(cluster, index, f"kept-{index}")
+        cluster.start_nodes(*cluster.indexes)
+
+        def has_left_branch(index):
+            return cluster.processes[index].poll() is not None or cluster.get_height(index) > kept_height
+
+        assert not poll_until(lambda: any(map(has_left_branch, (1, 2, 3))), 35)
+        cluster.stop_processes(0)
+        restore_directory(cluster, 0, "kept-0")
+        cluster.start_nodes(0)
+        cluster.wait_for_blocks(1, 10)
+        assert cluster.get_balance(9) == expected_balance

@@ -7,7 +7,7 @@ import pytest
 from cluster import Cluster
 from cluster_operations import rejoin_until_progress, rotate_validator_key
 from polling import poll_until
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 RESTORED_INDEXES = range(3)
 
@@ -19,7 +19,6 @@ def test_bug_985_node_stays_up_and_reports_the_fork(has_rotation):
 
 
 @pytest.mark.extended("takes a minute")
-@mark_known_bug(1004)
 def test_bug_1004_node_reports_the_fork_if_all_peers_have_rotated():
     check_fork_report(rotation_count=len(RESTORED_INDEXES))
 

@@ -2,8 +2,6 @@
 
 import shutil
 
-import pytest
-
 from cluster import Cluster
 from cluster_operations import add_observer, rotate_validator_key
 from polling import poll_until, wait_for_value
@@ -11,26 +9,27 @@ from polling import poll_until, wait_for_value
 OBSERVER = 4
 
 
-@pytest.mark.parametrize("retain_heights", [None, 64])
-def test_bug_994_emptied_validators_sync_from_a_rotated_holder_of_the_kept_branch(retain_heights):
+def test_bug_994_lagging_validators_sync_from_a_rotated_holder_of_the_kept_branch():
+    """Emptied validators need `trusted_header` for that (F8), as in the tests of bug 1030."""
     with Cluster(interval_ms=50) as cluster:
-        if retain_heights:
-            cluster.configure_nodes({"storage.checkpoint_interval": 4, "storage.retain_heights": retain_heights})
+        cluster.start_network()
+        cluster.wait_for_height(2, *cluster.indexes)
+        cluster.stop_processes(*cluster.indexes)
+        for index in range(3):
+            cluster.copy_data_directory(index, cluster.directory / f"backup-{index}")
         cluster.start_network()
         rotate_validator_key(cluster, 3)
-        if retain_heights:
-            cluster.wait_for_pruning(1, 3)
         kept_height = cluster.get_height(3)
         expected_block = cluster.wait_for_json(3, f"/v1/blocks/{kept_height}")
         cluster.stop_processes(3, 0, 1, 2)
         cluster.configure_nodes({"replica.resolved_fork_height": kept_height + 1000})
         for index in range(3):
             shutil.rmtree(cluster.get_data_directory(index))
+            shutil.copytree(cluster.directory / f"backup-{index}", cluster.get_data_directory(index))
         cluster.start_nodes(*cluster.indexes)
         assert poll_until(lambda: cluster.get_height(0) >= kept_height, 60)
         cluster.wait_for_blocks(0, 3)
-        if not retain_heights:
-            assert cluster.wait_for_json(0, f"/v1/blocks/{kept_height}") == expected_block
+        assert cluster.wait_for_json(0, f"/v1/blocks/{kept_height}") == expected_block
 
 
 def test_bug_995_observers_abandoned_transition_refutes_no_state_of_the_kept_branch():
@@ -65,3 +64,17 @@ def test_bug_995_observers_abandoned_transition_refutes_no_state_of_the_kept_bra
         expected_height = cluster.get_height(1) + 5
         cluster.start_nodes(0)
         assert poll_until(lambda: cluster.get_height(0) >= expected_height, 60)
+
+
+def test_bug_994_emptied_validator_follows_a_growing_branch_of_rotated_keys():
+    with Cluster(interval_ms=50) as cluster:
+        cluster.start_network()
+        # The remaining genesis keys are no supermajority, so only new blocks identify the kept branch.
+        rotate_validator_key(cluster, 0)
+        cluster.stop_processes(*cluster.indexes)
+        cluster.configure_nodes({"replica.resolved_fork_height": 50_000})
+        cluster.start_network()
+        cluster.stop_processes(3)
+        shutil.rmtree(cluster.get_data_directory(3))
+        cluster.start_nodes(3)
+        assert poll_until(lambda: cluster.is_voting(3), 60)

@@ -23,10 +23,13 @@ def test_bug_994_rejoin_waits_while_a_peer_proves_later_blocks(is_pruned):
             cluster.record_change("membership propose stake 3 71000")
             wait_for_value(lambda: cluster.send_request(OBSERVER, "/v1/blocks/1").status != 200)
         cluster.stop_processes(OBSERVER)
+        genesis_header = f"0:{cluster.get_status(0, 'chain_id')}"
         fork_height = cluster.get_height(0) + 50
         cluster.stop_processes(*range(4))
         # The validators fetch no block of the observer (F7), and need a rejoin without validator 3.
         cluster.configure_nodes({"replica.resolved_fork_height": fork_height}, *range(5))
+        # F8 would refuse the rejoin by itself, unless the operators name the genesis as the kept head.
+        cluster.configure_nodes({"trusted_header": genesis_header})
         for index in range(3):
             shutil.rmtree(cluster.get_data_directory(index))
         cluster.start_nodes(0, 1, 2, OBSERVER)

@@ -7,11 +7,10 @@ import pytest
 from cluster import Cluster
 from cluster_operations import build_archive_settings
 from polling import poll_until, wait_for_value
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 
 @pytest.mark.extended("can take over two minutes")
-@mark_known_bug(999)
 def test_bug_999_validator_catches_up_after_an_outage_within_the_abandoned_heights():
     with Cluster(interval_ms=50) as cluster:
         store_settings = build_archive_settings(cluster.directory / "store", local_seconds=1)

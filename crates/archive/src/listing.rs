@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use qledger_storage::{ArchivedBlock, Head, unpack_block};
-use qledger_types::{Batch, FinalizedBlock, Hash, Height};
+use qledger_types::{Batch, FinalizedBlock, Hash, Header, Height, TrustedHeader};
 use rangemap::RangeMap;
 
 use crate::config::ArchiveConfig;
@@ -47,6 +47,18 @@ impl ArchivedHistory {
     ) -> Result<bool> {
         let mut listing = ArchiveListing::new(Arc::clone(&self.store), chain_id);
         Ok(listing.find_copy(height, |block| Ok(is_match(&block.finalized)))?.is_some())
+    }
+
+    /// Whether the store's blocks link `descendant` down to `header`. Reads each of them.
+    pub fn has_uploaded_chain(&self, chain_id: Hash, header: &Header, descendant: TrustedHeader) -> Result<bool> {
+        let (mut listing, mut expected_hash) =
+            (ArchiveListing::new(Arc::clone(&self.store), chain_id), descendant.block_hash);
+        for height in (header.height + 1..=descendant.height).rev() {
+            let is_match = |copy: &ArchivedBlock| Ok(copy.finalized.block.header.compute_hash() == expected_hash);
+            let Some(child) = listing.find_copy(height, is_match)? else { return Ok(false) };
+            expected_hash = child.finalized.block.header.parent_hash;
+        }
+        Ok(expected_hash == header.compute_hash())
     }
 }
 

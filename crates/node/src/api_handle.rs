@@ -50,7 +50,7 @@ impl NodeHandle for Node {
     }
 
     fn is_below_stored_header(&self) -> bool {
-        self.ledger.read().is_none() && self.sync_source.read().is_some()
+        self.sync_source.read().as_ref().is_some_and(|server| server.has_unreached_header())
     }
 
     fn get_sync_progress(&self) -> Option<SyncProgress> {

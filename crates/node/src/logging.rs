@@ -98,8 +98,8 @@ pub fn log_report(node: &Node, report: &Report) {
             error!(height, "another process votes with this validator's key; voting is stopped until it ends")
         }
         Report::KeptBranchMissing => warn!(
-            "replica.resolved_fork_height is set and this validator has no block; it votes only after it has synced \
-             the kept branch. If no validator stores that branch, set trusted_header to its head and restart"
+            "this validator started without a block after a resolved fork; it votes only after it has synced the whole \
+             kept branch. If under a third of the stake has kept that branch, set trusted_header to its head and restart"
         ),
         Report::SignerRefused(refusal) => warn!(%refusal, "the signer refused a request"),
         Report::Stage { height, stage } => debug!(height, ?stage, "reached a stage"),

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
 use anyhow::{Context, Result};
@@ -44,14 +45,16 @@ pub struct Node {
     pub runtime: tokio::runtime::Handle,
     pub ledger: RwLock<Option<Arc<Ledger>>>,
     pub archive: Option<crate::archive::NodeArchive>,
-    /// Serves `ledger` to peers. Before that is set, serves the blocks below a stored trusted header.
+    /// Serves `ledger` to peers. Before that is set, serves the blocks below a trusted header.
     pub sync_source: RwLock<Option<Arc<qledger_sync::Server>>>,
     /// The replica's latest snapshot and when it was taken. `None` while no replica runs.
     pub status: RwLock<Option<(Arc<ReplicaStatus>, Instant)>>,
     /// `Some` during a state sync.
     pub sync_progress: Mutex<Option<watch::Receiver<qledger_sync::SyncProgress>>>,
-    /// The peers whose own transitions make them validators, while the node is below `resolved_fork_height`.
+    /// The peers that count as validators of the kept branch (F7), while the node is below `resolved_fork_height`.
     pub later_validators: Mutex<BTreeSet<PublicKey>>,
+    /// It started without a block after a resolved fork, and has not caught up since (F8).
+    pub is_emptied: AtomicBool,
     /// The first fatal error. It ends the process.
     pub failure: watch::Sender<Option<String>>,
 }
@@ -78,6 +81,10 @@ impl Node {
 
     pub fn is_signer_disconnected(&self) -> bool {
         self.remote_signer.as_ref().is_some_and(|signer| !signer.is_connected())
+    }
+
+    pub fn is_emptied(&self) -> bool {
+        self.is_emptied.load(Ordering::Relaxed)
     }
 
     pub fn report_failure(&self, error: &anyhow::Error) {

@@ -167,6 +167,7 @@ pub(crate) fn start_node(config: Config, interceptor: Arc<dyn Interceptor>) -> R
         status: RwLock::default(),
         sync_progress: Mutex::default(),
         later_validators: Mutex::default(),
+        is_emptied: Default::default(),
         failure: watch::Sender::new(None),
     });
     if let Some(signer) = &node.remote_signer {
@@ -188,7 +189,6 @@ pub(crate) fn start_node(config: Config, interceptor: Arc<dyn Interceptor>) -> R
     node.runtime.spawn(crate::dispute_file::store_disputes(Arc::downgrade(&node)));
     node.runtime.spawn(crate::admin::saved_dispute::save_disputes(Arc::downgrade(&node)));
     node.runtime.spawn(crate::program_check::watch_programs(Arc::downgrade(&node)));
-    node.runtime.spawn(crate::state_sync::watch_later_validators(Arc::downgrade(&node)));
     let ingress = Ingress::new(node.clone(), SyncServer::start(&node)?);
     node.network.start_tasks(listener, Arc::new(ingress), &node.runtime);
     Ok(node)

@@ -107,7 +107,11 @@ impl ReplicaSession {
         let boot = Boot {
             chain_id: node.chain_id,
             key: node.key.clone(),
-            settings: node.config.replica.clone(),
+            settings: qledger_replica::Settings {
+                is_emptied: node.is_emptied(),
+                trusted_height: node.config.trusted_header.map(|trusted| trusted.height),
+                ..node.config.replica.clone()
+            },
             verifier,
             tip: ChainTip::clone(&head.tip),
             tip_header: head.certified.clone(),
@@ -317,7 +321,12 @@ impl ReplicaSession {
             }
             Effect::FinishReads { barrier, result } => self.node.waiting_reads.finish_barrier(barrier, result),
             Effect::SetMembership(membership) => self.node.connect_validators(&membership),
-            Effect::Report(report) => self.record_report(&report),
+            Effect::Report(report) => {
+                if matches!(report, Report::CaughtUp { .. }) {
+                    crate::state_sync::clear_emptied_marker(&self.node)?;
+                }
+                self.record_report(&report);
+            }
         }
         Ok(())
     }

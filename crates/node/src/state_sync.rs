@@ -13,13 +13,13 @@ use anyhow::{Context, Result, anyhow};
 use qledger_replica::Event;
 use qledger_storage::{Ledger, LedgerOptions, Snapshot, StorageError, StorageEvent};
 use qledger_sync::{SyncOptions, Transport};
-use qledger_types::ChainVerifier;
+use qledger_types::{ChainVerifier, Height};
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
 
-pub use self::later_validators::watch_later_validators;
-pub use self::trust::has_unconfirmed_header;
+use self::later_validators::watch_later_validators;
 use self::trust::{StartingPoint, confirm_stored_history, establish_trust};
+pub use self::trust::{clear_emptied_marker, has_unconfirmed_header};
 use crate::inbox::Input;
 use crate::node::Node;
 
@@ -74,13 +74,15 @@ fn build_ledger_options(node: &Arc<Node>) -> LedgerOptions {
 pub async fn supervise_ledger(node: &Arc<Node>) -> Result<Infallible> {
     let wait_start_ms = trust::record_wait_start(node)?;
     let mut opened = open_ledger(node).await?;
+    trust::record_empty_start(node, opened.as_deref())?;
+    tokio::spawn(watch_later_validators(Arc::downgrade(node)));
     // Repeats whenever the state is damaged, or a replay can resume.
     loop {
         let ledger = establish_trust(node, opened, wait_start_ms).await?;
         let starting_point = StartingPoint::new(node, ledger.as_deref())?;
         let mut ledger = match ledger {
             Some(ledger) => ledger,
-            None => match fetch_or_recover(node, fetch_first_snapshot(node, node)).await? {
+            None => match fetch_or_recover(node, fetch_first_snapshot(node, node, FetchOptions::default())).await? {
                 FetchOutcome::Fetched(snapshot) => {
                     let snapshot = snapshot?;
                     confirm_stored_history(node, &snapshot, None, None).await?;
@@ -189,10 +191,14 @@ async fn wait_for_resumable_replay(ledger: &Arc<Ledger>) {
     }
 }
 
-async fn fetch_first_snapshot(node: &Arc<Node>, transport: &Arc<impl Transport>) -> Result<Snapshot> {
+async fn fetch_first_snapshot(
+    node: &Arc<Node>,
+    transport: &Arc<impl Transport>,
+    options: FetchOptions,
+) -> Result<Snapshot> {
     tracing::info!("the data directory holds no usable state; fetching one from peers");
     loop {
-        if let Some(snapshot) = fetch_snapshot(node, transport.clone(), None).await? {
+        if let Some(snapshot) = fetch_snapshot(node, transport.clone(), None, options).await? {
             return Ok(snapshot);
         }
         tokio::time::sleep(SYNC_RETRY_INTERVAL).await;
@@ -216,10 +222,10 @@ async fn run_until_replaced(
     let is_archive = node.config.archive;
     let backfill = qledger_sync::run_backfill(node.clone(), ledger.clone(), verifier, is_archive);
     let snapshot = tokio::select! {
-        snapshot = fetch_later_snapshot(node, &ledger, commands) => Some(snapshot?),
+        snapshot = fetch_later_snapshot(node, &ledger, starting_point, commands) => Some(snapshot?),
         () = wait_for_state_damage(&ledger) => None,
         () = wait_for_resumable_replay(&ledger) => None,
-        Err(error) = starting_point.watch_conflicts(node, &ledger) => return Err(error),
+        result = starting_point.watch_conflicts(node, &ledger) => result.map(|()| None)?,
         Err(error) = trust::watch_archive_links(node, &ledger) => return Err(error),
         _ = backfill => anyhow::bail!("backfill stopped"),
         never = server.run_release_timer() => match never {},
@@ -240,13 +246,25 @@ pub async fn close_ledger(node: &Node) -> Result<()> {
 async fn fetch_later_snapshot(
     node: &Arc<Node>,
     ledger: &Arc<Ledger>,
+    starting_point: &StartingPoint,
     mut commands: mpsc::UnboundedReceiver<SyncCommand>,
 ) -> Result<Snapshot> {
     let mut fetched: Option<Snapshot> = None;
     while let Some(command) = commands.recv().await {
         match command {
             SyncCommand::Fetch => {
-                fetched = fetch_snapshot(node, node.clone(), Some(ledger)).await?;
+                fetched = fetch_snapshot(node, node.clone(), Some(ledger), FetchOptions::default()).await?;
+                if let Some(snapshot) = &fetched
+                    && trust::may_be_abandoned(node, ledger, snapshot, starting_point).await
+                {
+                    tracing::error!(
+                        height = snapshot.tip.height,
+                        "discarding a synced state up to resolved_fork_height that nothing links to this node's head; \
+                         if that state is of the kept branch, start with an empty data_dir"
+                    );
+                    tokio::fs::remove_file(&snapshot.path).await?;
+                    fetched = None;
+                }
                 let height = fetched.as_ref().map(|snapshot| snapshot.tip.height);
                 node.inbox.send_control(Input::Event(Event::StateFetched { height }, None));
             }
@@ -260,13 +278,26 @@ async fn fetch_later_snapshot(
     std::future::pending().await
 }
 
+#[derive(Clone, Copy, Default)]
+struct FetchOptions {
+    /// Up to this height, the caller links the state to its trusted header.
+    trusted_height: Height,
+    /// The caller cannot catch up by blocks, even if a peer has the next one.
+    lacks_blocks: bool,
+}
+
 async fn fetch_snapshot(
     node: &Arc<Node>,
     transport: Arc<impl Transport>,
     ledger: Option<&Arc<Ledger>>,
+    FetchOptions { trusted_height, lacks_blocks }: FetchOptions,
 ) -> Result<Option<Snapshot>> {
     let (own_node, own_ledger) = (Arc::clone(node), ledger.cloned());
     let transitions = spawn_blocking(move || trust::list_known_transitions(&own_node, own_ledger.as_deref())).await??;
+    let mut settings = qledger_sync::SyncSettings::default();
+    if lacks_blocks {
+        settings.max_catch_up_heights = 0;
+    }
     let options = SyncOptions {
         genesis: node.genesis.clone(),
         verifier: Arc::new(ChainVerifier(node.chain_id)),
@@ -275,9 +306,11 @@ async fn fetch_snapshot(
         branch_filter: qledger_sync::BranchFilter {
             resolved_fork_height: node.config.replica.resolved_fork_height,
             state_time_ms: ledger.map_or(0, |ledger| ledger.get_head().tip.time_ms),
+            is_emptied: node.is_emptied(),
+            trusted_height,
         },
         download_directory: node.directory.get_download_directory(),
-        settings: qledger_sync::SyncSettings::default(),
+        settings,
     };
     let (progress, receiver) = tokio::sync::watch::channel(Default::default());
     *node.sync_progress.lock() = Some(receiver);

@@ -304,8 +304,8 @@ impl BlockSync {
         for (key, peer) in claimants.filter(|(key, _)| requests.is_none_or(|requests| !requests.contains_key(key))) {
             let validator = context.peers.get_validator_id(key);
             if (peer.finalized_height >= height || validator.is_some_and(is_signer))
-                // F7: such an observer may be on the abandoned branch.
-                && (validator.is_some() || peer.is_later_validator || peer.finalized_height > context.settings.resolved_fork_height)
+                // F7: any other peer may be on the abandoned branch.
+                && ((validator.is_some() && !context.settings.is_emptied) || peer.is_later_validator || peer.finalized_height > context.settings.resolved_fork_height)
                 && (may_ask_stalled || !self.stalled.contains(key))
                 && outbox
                     .timers

@@ -40,6 +40,12 @@ pub struct Settings {
     pub warm_cross_checks: bool,
     /// Conflicting certificates up to this height are ignored. Operators set it once they have chosen a branch.
     pub resolved_fork_height: Height,
+    /// The node started without a block after a resolved fork, and has not caught up since (F8). The node sets it.
+    #[serde(skip)]
+    pub is_emptied: bool,
+    /// The height of `trusted_header`, which the ledger contains. The node sets it.
+    #[serde(skip)]
+    pub trusted_height: Option<Height>,
     pub standing_swap: Option<StandingSwap>,
 }
 
@@ -66,6 +72,8 @@ impl Default for Settings {
             forward_transactions_per_second: 50_000,
             warm_cross_checks: true,
             resolved_fork_height: 0,
+            is_emptied: false,
+            trusted_height: None,
             standing_swap: None,
         }
     }
@@ -193,7 +201,7 @@ pub enum Event {
         search: ForkSearch,
         stored: Option<StoredCertificate>,
     },
-    /// Whether `peer` is a validator after the last of its own transitions (F7).
+    /// Whether `peer` counts as a validator of the kept branch (F7).
     PeerMembershipVerified {
         peer: PublicKey,
         is_validator: bool,
@@ -414,7 +422,7 @@ pub enum Report {
     ForeignVote {
         height: Height,
     },
-    /// `resolved_fork_height` is set and the validator has no block, so it does not sign (F8).
+    /// Nothing proves that the tip of this emptied validator is the kept branch's head, so it does not sign (F8).
     KeptBranchMissing,
     SignerRefused(Refusal),
     EvidenceFound(Evidence),

@@ -7,7 +7,7 @@ mod relay;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use qledger_quorum::is_supermajority;
+use qledger_quorum::{is_at_least_one_third, is_supermajority};
 use qledger_signer::{RecoveryProof, Request, State, Status, is_recovery_ready, requires_permit};
 use qledger_types::{
     ChainMessage, Hash, Height, Membership, Message, Phase, PublicKey, RecoveryAnswer, RecoveryStatement, Rejoin,
@@ -104,6 +104,19 @@ impl Recovery {
         let is_extended = self.get_caught_up_height(context).is_some_and(|height| tip.height > height)
             && self.start_unix_ms.is_some_and(|start_ms| tip.time_ms >= start_ms);
         fork_height > 0 && tip.height <= fork_height && !is_extended && !self.has_kept_tip
+    }
+
+    /// F8: a later block would have a signer among any third of the stake, but an emptied validator has forgotten its votes.
+    pub fn may_lack_kept_blocks(&self, context: &Context) -> bool {
+        if !context.settings.is_emptied || context.settings.trusted_height == Some(context.tip.height) {
+            return false;
+        }
+        let membership = context.get_membership();
+        let own_id = context.validator.filter(|_| self.status.is_some_and(|status| status.has_complete_record));
+        let intact_ids = (self.attempt.statements.values())
+            .filter(|statement| !statement.is_abstaining && statement.height <= context.get_height())
+            .filter_map(|statement| membership.find_by_key(&statement.responder));
+        !is_at_least_one_third(membership.sum_validator_stakes(intact_ids.chain(own_id)), membership.sum_stake())
     }
 
     /// F5: only a head that a supermajority has can be extended. In a halt, no new block shows which one that is.
@@ -357,10 +370,8 @@ impl Recovery {
         valid: Option<&ValidBlock>,
     ) -> Option<Request> {
         let status = self.status.filter(needs_statements)?;
-        // F8: a resolved fork implies that blocks exist, so signing at height 1 would start another history.
-        let lacks_kept_branch = context.settings.resolved_fork_height > 0 && context.tip.height == 0;
-        if lacks_kept_branch && context.validator.is_some() && self.permit.is_none() {
-            if !std::mem::replace(&mut self.has_reported_missing_branch, true) {
+        if self.may_lack_kept_blocks(context) {
+            if context.validator.is_some() && !std::mem::replace(&mut self.has_reported_missing_branch, true) {
                 outbox.push_report(Report::KeptBranchMissing);
             }
             return None;

@@ -183,6 +183,18 @@ impl Replica {
         Recovery::check_rejoin(&self.context, rejoin)
     }
 
+    /// F8: a rejoin does not replace the proof that the tip is the kept branch's head.
+    pub fn check_kept_head(&self) -> Result<(), String> {
+        if self.recovery.may_lack_kept_blocks(&self.context) {
+            return Err(format!(
+                "this node was emptied after a fork and trusted_header does not name its block {}, so a peer may have \
+                 later blocks of the kept branch",
+                self.context.tip.height
+            ));
+        }
+        Ok(())
+    }
+
     /// F4: the node only passes on its proof.
     fn route_event_after_fork(&mut self, event: Event) {
         match event {

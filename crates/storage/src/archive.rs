@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use qledger_types::{Batch, FinalizedBlock, Hash, Height};
+use qledger_types::{Batch, FinalizedBlock, Hash, Header, Height};
 
 use crate::batch_log::segment::read_batch;
 use crate::block_log::BlockLog;
@@ -32,6 +32,11 @@ impl Archive {
     /// Returns `None` if the block is absent or damaged.
     pub fn read_block(&self, height: Height) -> Result<Option<FinalizedBlock>> {
         self.blocks.read_block(height)
+    }
+
+    /// Returns `None` if the header is absent or damaged.
+    pub fn read_header(&self, height: Height) -> Result<Option<Header>> {
+        Ok(self.blocks.read_summary(height)?.map(|summary| summary.block.header.clone()))
     }
 
     /// The block's batches in execution order, or `None` if any is missing. A damaged batch is an error.

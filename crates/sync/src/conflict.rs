@@ -8,7 +8,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use qledger_quorum::{verify_finality, verify_transition};
 use qledger_storage::{Ledger, StorageError};
-use qledger_types::{CertifiedHeader, Header, Height, MembershipTransition, PublicKey, SignatureVerifier};
+use qledger_types::{Certificate, CertifiedHeader, Header, Height, MembershipTransition, PublicKey, SignatureVerifier};
 use tokio::time::Instant;
 
 use crate::Transport;
@@ -30,6 +30,8 @@ pub struct Conflict {
     /// A height at which the histories differ.
     pub height: Height,
     pub kind: ConflictKind,
+    /// The peer's verified certificate of `height`, unless the transitions differ.
+    pub certificate: Option<Certificate>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -109,20 +111,19 @@ impl<T: Transport> Comparison<'_, T> {
     }
 
     /// The verified last header of `epoch` in the peer's history.
-    async fn fetch_epoch_end(&self, epoch: u64) -> Result<Header, Failure> {
+    async fn fetch_epoch_end(&self, epoch: u64) -> Result<CertifiedHeader, Failure> {
         let transitions: Vec<MembershipTransition> =
             self.fetch_value(Request::Transitions { after_epoch: epoch }).await?;
         let (transition, verifier) =
             (transitions.into_iter().next().ok_or(Failure::Absent)?, Arc::clone(&self.verifier));
         let membership =
             self.read_ledger(move |ledger| read_membership(ledger, epoch)).await?.ok_or(Failure::Absent)?;
-        let verify =
-            move || verify_transition(&membership, &*verifier, &transition).map(|()| transition.certified.header);
+        let verify = move || verify_transition(&membership, &*verifier, &transition).map(|()| transition.certified);
         run_blocking(verify).await.map_err(Failure::from_invalid)
     }
 
     /// The peer's header at `height`, verified under the ledger's membership of the epoch that it names.
-    async fn fetch_header(&self, height: Height) -> Result<Header, Failure> {
+    async fn fetch_header(&self, height: Height) -> Result<CertifiedHeader, Failure> {
         let CertifiedHeader { header, certificate } = self.fetch_value(Request::Header { height }).await?;
         if header.height != height {
             return Err(Failure::Invalid(format!("the header has height {}, expected {height}", header.height)));
@@ -130,7 +131,10 @@ impl<T: Transport> Comparison<'_, T> {
         let (epoch, verifier) = (header.membership_epoch, Arc::clone(&self.verifier));
         let membership =
             self.read_ledger(move |ledger| read_membership(ledger, epoch)).await?.ok_or(Failure::Absent)?;
-        let verify = move || verify_finality(&membership, &*verifier, &header, &certificate).map(|_| header);
+        let verify = move || {
+            verify_finality(&membership, &*verifier, &header, &certificate)
+                .map(|_| CertifiedHeader { header, certificate })
+        };
         run_blocking(verify).await.map_err(Failure::from_invalid)
     }
 
@@ -147,13 +151,13 @@ impl<T: Transport> Comparison<'_, T> {
             return Ok(None);
         }
         let header = match (own_hash, self.fetch_header(digest.height).await) {
-            (Some(own_hash), Ok(header)) => Some(header).filter(|header| header.compute_hash() != own_hash),
+            (Some(own_hash), Ok(header)) => Some(header).filter(|other| other.header.compute_hash() != own_hash),
             // One side lacks the block, or the peer's is from a later epoch. Transitions are never pruned.
-            _ => Some(self.fetch_epoch_end(own_epoch).await?).filter(|end| end.height <= tip.height),
+            _ => Some(self.fetch_epoch_end(own_epoch).await?).filter(|end| end.header.height <= tip.height),
         };
-        Ok(header.map(|Header { membership_epoch: epoch, height, .. }| {
+        Ok(header.map(|CertifiedHeader { header: Header { membership_epoch: epoch, height, .. }, certificate }| {
             let kind = if epoch == own_epoch { ConflictKind::CurrentKeys } else { ConflictKind::FormerKeys };
-            Conflict { peer: self.peer, epoch, height, kind }
+            Conflict { peer: self.peer, epoch, height, kind, certificate: Some(certificate) }
         }))
     }
 
@@ -165,7 +169,7 @@ impl<T: Transport> Comparison<'_, T> {
             let (_, is_shared) = self.fetch_digest(0, middle).await?;
             (epoch, different_epoch) = if is_shared { (middle, different_epoch) } else { (epoch, middle) };
         }
-        let peer_end = self.fetch_epoch_end(epoch).await?;
+        let peer_end = self.fetch_epoch_end(epoch).await?.header;
         let own_transition = self.read_ledger(move |ledger| ledger.list_transitions(epoch, 1)).await?.pop();
         let own_end = own_transition.ok_or(Failure::Absent)?.certified.header;
         Ok((own_end != peer_end).then(|| Conflict {
@@ -173,6 +177,7 @@ impl<T: Transport> Comparison<'_, T> {
             epoch,
             height: own_end.height.min(peer_end.height),
             kind: ConflictKind::DifferentTransitions { end_time_ms: own_end.time_ms },
+            certificate: None,
         }))
     }
 }

@@ -1,12 +1,46 @@
-//! Tells an observer from a validator that has joined or rotated its key above this node's height (F7).
+//! Finds the validators that may supply blocks and states up to `resolved_fork_height` (F7).
 
-use qledger_quorum::verify_transition;
-use qledger_types::{ChainVerifier, Hash, Membership, MembershipTransition, PublicKey};
+use std::cmp::Reverse;
+
+use futures_util::{StreamExt, stream};
+use qledger_quorum::{is_supermajority, verify_transition};
+use qledger_types::{CertifiedHeader, ChainVerifier, Hash, Height, Membership, MembershipTransition, PublicKey};
 
 use crate::Transport;
-use crate::protocol::{Failure, Request, decode_payload};
-use crate::transport::{HISTORY_TIMEOUT_MS, request_payload, run_blocking};
+use crate::protocol::{Failure, HistoryDigest, Request, decode_payload};
+use crate::transport::{
+    HISTORY_TIMEOUT_MS, MAX_QUERIES, QUERY_TIMEOUT_MS, fetch_digest, request_payload, run_blocking,
+};
 use crate::trust::check_transition_count;
+
+/// The validators whose head is a block that a supermajority of `membership` has.
+pub async fn list_head_holders(transport: &impl Transport, membership: &Membership) -> Vec<PublicKey> {
+    let fetch_digests = |max_height| async move {
+        let validators = transport.list_peers().into_iter().filter(|peer| membership.find_by_key(peer).is_some());
+        let query_peer = |peer| async move { Some((peer, fetch_digest(transport, peer, max_height).await?)) };
+        let answers = stream::iter(validators).map(query_peer).buffer_unordered(MAX_QUERIES).boxed();
+        answers.collect::<Vec<_>>().await.into_iter().flatten().collect::<Vec<_>>()
+    };
+    let has_supermajority = |digests: &[(PublicKey, HistoryDigest)]| {
+        let ids = digests.iter().filter_map(|(peer, _)| membership.find_by_key(peer));
+        is_supermajority(membership.sum_validator_stakes(ids), membership.sum_stake())
+    };
+    let mut heads = fetch_digests(Height::MAX).await;
+    heads.sort_by_key(|(_, head)| Reverse(head.height));
+    let Some(index) = (0..heads.len()).find(|index| has_supermajority(&heads[..=*index])) else { return Vec::new() };
+    let HistoryDigest { height, block_hash, .. } = heads[index].1;
+    let is_equal = |(_, digest): &(PublicKey, HistoryDigest)| block_hash.is_some() && digest.block_hash == block_hash;
+    let confirmations: Vec<_> = fetch_digests(height).await.into_iter().filter(is_equal).collect();
+    let is_confirmed = has_supermajority(&confirmations);
+    heads.into_iter().filter(|head| is_confirmed && is_equal(head)).map(|(peer, _)| peer).collect()
+}
+
+/// The block time that `peer` claims for its head.
+pub async fn fetch_head_time_ms(transport: &impl Transport, peer: PublicKey) -> Option<u64> {
+    let height = fetch_digest(transport, peer, Height::MAX).await?.height;
+    let payload = request_payload(transport, peer, Request::Header { height }, QUERY_TIMEOUT_MS).await.ok()?;
+    Some(decode_payload::<CertifiedHeader>(&payload).ok()?.header.time_ms)
+}
 
 /// Advances `membership` through the transitions of `peer`. Returns whether it is a validator after the last of them.
 pub async fn verify_later_validator(

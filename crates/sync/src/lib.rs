@@ -2,6 +2,7 @@
 //!
 //! `machine`, `peers`, `schedule` and `trust` make the decisions of a state sync without I/O. `driver` runs them.
 
+mod ancestors;
 mod backfill;
 mod block_ranges;
 mod branch_filter;
@@ -25,8 +26,8 @@ pub use block_ranges::request_block_bytes;
 pub use branch_filter::BranchFilter;
 pub use conflict::{Conflict, ConflictKind, watch_conflicts};
 pub use driver::{SyncError, SyncOptions, sync_state};
-pub use history::read_block_hash;
-pub use later_validators::verify_later_validator;
+pub use history::{read_block_hash, read_header};
+pub use later_validators::{fetch_head_time_ms, list_head_holders, verify_later_validator};
 pub use protocol::{MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES};
 pub use qledger_storage::Snapshot as SyncedState;
 pub use server::Server;
@@ -34,6 +35,6 @@ pub use settings::{PeerFault, SyncPhase, SyncProgress, SyncSettings};
 pub use transfer_budget::TransferBudget;
 pub use transport::{Transport, fetch_block};
 pub use trusted_peers::{
-    TrustedPeers, confirm_header, contains_header, has_conflicting_header, has_former_keys, is_ancestor,
+    TrustedPeers, confirm_headers, contains_header, find_lowest_ancestor, has_conflicting_header, has_former_keys,
     is_signed_by_current_keys,
 };

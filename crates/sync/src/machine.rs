@@ -389,7 +389,8 @@ impl Machine {
     }
 
     fn is_validator(&self, key: &PublicKey) -> bool {
-        self.chain.get_latest_membership().find_by_key(key).is_some() || self.later_validators.contains(key)
+        let is_member = self.chain.get_latest_membership().find_by_key(key).is_some();
+        (is_member && !self.branch_filter.is_emptied) || self.later_validators.contains(key)
     }
 
     /// F7: block sync may not use an observer below the fork, unless it has a checkpoint above it.

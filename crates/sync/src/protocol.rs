@@ -41,6 +41,8 @@ pub enum Request {
     ParentSequences { height: Height },
     /// The `Vec<Evidence>` that the block recorded. Retention does not delete it.
     Evidence { height: Height },
+    /// A `CertifiedHeader` of the block log, also above the head. It does not confirm that block.
+    StoredHeader { height: Height },
 }
 
 /// Identifies a history at the requested height and epoch, or at the peer's own where those are lower.

@@ -32,18 +32,29 @@ pub struct Server {
     /// The checkpoint that each peer has read last, with the time of that request.
     leases: Mutex<BTreeMap<PublicKey, (ServedCheckpoint, Instant)>>,
     blocks: BlockCache,
+    is_confirmed: bool,
     unreached_header: Option<CertifiedHeader>,
 }
 
 impl Server {
     pub fn new(ledger: Arc<Ledger>) -> Self {
-        Self { ledger, leases: Mutex::default(), blocks: BlockCache::default(), unreached_header: None }
+        Self {
+            ledger,
+            leases: Mutex::default(),
+            blocks: BlockCache::default(),
+            is_confirmed: true,
+            unreached_header: None,
+        }
     }
 
-    /// For a ledger that stores its trusted `header`, but has not reached it (Y11). Serves only that header and blocks,
-    /// because peers would take other answers as a confirmation of the ledger's history.
-    pub fn from_unreached_header(ledger: Arc<Ledger>, header: CertifiedHeader) -> Self {
-        Self { unreached_header: Some(header), ..Self::new(ledger) }
+    /// For a ledger that has not reached its trusted header (Y11). Serves only blocks, stored headers and that `header`,
+    /// if the node stores it, because peers would take other answers as a confirmation of the ledger's history.
+    pub fn from_unreached_header(ledger: Arc<Ledger>, header: Option<CertifiedHeader>) -> Self {
+        Self { is_confirmed: false, unreached_header: header, ..Self::new(ledger) }
+    }
+
+    pub fn has_unreached_header(&self) -> bool {
+        self.unreached_header.is_some()
     }
 
     /// Reads the disk, so call it from a bounded pool of blocking threads. Errors are encoded in the response.
@@ -83,11 +94,13 @@ impl Server {
 
     fn build_response(&self, peer: PublicKey, request: Request) -> Result<Option<Vec<u8>>, StorageError> {
         let wrap_payload = |payload: &[u8]| encode_response(Status::Found, payload);
-        if let Some(certified) = &self.unreached_header {
+        if !self.is_confirmed {
             match request {
-                Request::Block { .. } => {}
-                Request::Header { height } if height == certified.header.height => {
-                    return Ok(Some(wrap_payload(&encode(certified))));
+                Request::Block { .. } | Request::StoredHeader { .. } => {}
+                Request::Header { height } => {
+                    let certified =
+                        self.unreached_header.as_ref().filter(|certified| certified.header.height == height);
+                    return Ok(certified.map(|certified| wrap_payload(&encode(certified))));
                 }
                 Request::Offers { .. } => return Ok(Some(wrap_payload(&encode(&Vec::<Offer>::new())))),
                 _ => return Ok(None),
@@ -111,6 +124,7 @@ impl Server {
                 (!transitions.is_empty()).then(|| encode(&transitions))
             }
             Request::Header { height } => read_header(&self.ledger, height)?.as_ref().map(encode),
+            Request::StoredHeader { height } => self.ledger.read_stored_header(height)?.as_ref().map(encode),
             Request::Digest { max_height, max_epoch } => {
                 build_digest(&self.ledger, max_height, max_epoch)?.as_ref().map(encode)
             }

@@ -8,10 +8,14 @@ use qledger_types::{FinalizedBlock, Height, Membership, PublicKey};
 
 use crate::TransferBudget;
 use crate::block_ranges::request_block_bytes;
-use crate::protocol::{Failure, MAX_BLOCK_BYTES, Request, decode_payload};
+use crate::protocol::{Failure, HistoryDigest, MAX_BLOCK_BYTES, Request, decode_payload};
 
 /// For one response, while several others share a link of 100 Mbit/s.
 pub(crate) const HISTORY_TIMEOUT_MS: u64 = 10_000;
+/// For a header or a digest.
+pub(crate) const QUERY_TIMEOUT_MS: u64 = 2000;
+/// The peers that one task queries at a time.
+pub(crate) const MAX_QUERIES: usize = 32;
 
 pub trait Transport: Send + Sync + 'static {
     /// The peers that are connected now.
@@ -49,6 +53,15 @@ pub(crate) async fn request_payload(
         tokio::time::timeout(Duration::from_millis(timeout_ms), transport.request(peer, request.encode_bytes()));
     let response = response.await.map_err(|_| Failure::Timeout(timeout_ms))?.map_err(Failure::Unavailable)?;
     request.open_response(&response)
+}
+
+pub(crate) async fn fetch_digest(
+    transport: &impl Transport,
+    peer: PublicKey,
+    max_height: Height,
+) -> Option<HistoryDigest> {
+    let request = Request::Digest { max_height, max_epoch: 0 };
+    decode_payload(&request_payload(transport, peer, request, QUERY_TIMEOUT_MS).await.ok()?).ok()
 }
 
 /// Runs hashing or disk I/O outside the runtime's worker threads.

@@ -135,7 +135,7 @@ pub enum AdminReply {
     Accepted,
     Dispute(Box<DisputeExport>),
     Refused(String),
-    /// A rejoin was not accepted, because the named peer has later blocks.
+    /// A rejoin was not accepted, because a peer has or may have later blocks.
     Behind(String),
 }
 

@@ -123,6 +123,9 @@ async fn answer_request(node: &Arc<Node>, request: AdminRequest) -> Result<Admin
             if let Some(description) = describe_later_block(node, &tip).await {
                 return Ok(AdminReply::Behind(description));
             }
+            if let Err(error) = submit_events(node, |replica| replica.check_kept_head().map(|()| Vec::new())).await {
+                return Ok(AdminReply::Behind(error.to_string()));
+            }
             submit_events(node, |replica| replica.check_rejoin(&rejoin).map(|()| vec![Event::Rejoin(rejoin)])).await?;
             tracing::info!("accepted a rejoin from the operator");
         }

@@ -1,15 +1,15 @@
 //! Below `resolved_fork_height` a node syncs only from validators, which its own membership may not name yet (F7).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use qledger_replica::Event;
-use qledger_sync::{Transport, verify_later_validator};
+use qledger_sync::{Transport, fetch_head_time_ms, list_head_holders, verify_later_validator};
 use qledger_types::{Membership, PublicKey};
 use tokio::task::JoinSet;
 
-use super::trust::read_tip;
+use super::trust::{read_time_ms, read_tip};
 use crate::inbox::Input;
 use crate::node::Node;
 
@@ -18,18 +18,30 @@ const QUERY_INTERVAL: Duration = Duration::from_secs(1);
 /// Updates `node.later_validators` and the replica's copy. Each peer's transitions may be of another branch.
 pub async fn watch_later_validators(weak_node: Weak<Node>) {
     let mut memberships = BTreeMap::<PublicKey, Membership>::new();
+    let (start_ms, mut head_holders) = (read_time_ms(), BTreeSet::new());
     while let Some(node) = weak_node.upgrade().filter(|node| node.config.replica.resolved_fork_height > 0) {
         let mut peers = node.list_peers();
         let tip = read_tip(&node, node.get_ledger().as_deref());
         let is_below_fork = tip.height < node.config.replica.resolved_fork_height;
-        peers.retain(|peer| is_below_fork && tip.registry.membership.find_by_key(peer).is_none());
+        let is_emptied = node.is_emptied();
+        peers.retain(|peer| is_below_fork && (is_emptied || tip.registry.membership.find_by_key(peer).is_none()));
+        if is_below_fork && is_emptied {
+            head_holders.extend(list_head_holders(&*node, &tip.registry.membership).await);
+        }
+        head_holders.retain(|peer| peers.contains(peer));
         node.later_validators.lock().retain(|peer| peers.contains(peer));
         let (mut previous_memberships, mut queries) = (std::mem::take(&mut memberships), JoinSet::new());
         for peer in peers {
             let mut membership = previous_memberships.remove(&peer).unwrap_or_else(|| node.genesis.build_membership());
-            let node = Arc::clone(&node);
+            let (node, is_kept) = (Arc::clone(&node), !is_emptied || head_holders.contains(&peer));
             queries.spawn(async move {
-                (peer, verify_later_validator(&*node, node.chain_id, peer, &mut membership).await, membership)
+                // A validator may still run on the abandoned branch, but that has no supermajority and gets no new block.
+                let result = if is_kept || fetch_head_time_ms(&*node, peer).await >= Some(start_ms) {
+                    verify_later_validator(&*node, node.chain_id, peer, &mut membership).await
+                } else {
+                    Ok(false)
+                };
+                (peer, result, membership)
             });
         }
         while let Some(Ok((peer, result, membership))) = queries.join_next().await {

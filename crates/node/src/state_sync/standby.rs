@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use qledger_sync::TrustedPeers;
+use qledger_sync::{Transport, TrustedPeers};
 use qledger_types::{Header, TrustedHeader};
 
 use crate::node::Node;
@@ -12,14 +12,18 @@ use crate::node::Node;
 const DISCOVERY_TIMEOUT: Duration = Duration::from_secs(3);
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 
+pub fn report_missing_holder(peers: &TrustedPeers<Node>) {
+    let trusted = peers.get_trusted_header();
+    tracing::error!(%trusted, "no connected peer holds the trusted header; check it and network.seeds");
+}
+
 /// Logs an error if no peer supplies the header within `timeout`.
-pub async fn discover_header(peers: &TrustedPeers<Node>, timeout: Duration) -> Option<&Header> {
+async fn discover_header(peers: &TrustedPeers<Node>, timeout: Duration) -> Option<&Header> {
     tokio::select! {
         header = peers.wait_for_header() => Some(header),
         never = peers.run_discovery() => match never {},
         () = tokio::time::sleep(timeout) => {
-            let trusted = peers.get_trusted_header();
-            tracing::error!(%trusted, "no connected peer holds the trusted header; check it and network.seeds");
+            report_missing_holder(peers);
             None
         }
     }
@@ -60,6 +64,10 @@ pub async fn renew_trusted_header(
         if let Some(peers) = candidate.filter(|_| is_supplied) {
             tracing::info!(trusted = %peers.get_trusted_header(), "trusting the signer's header instead of a pruned or old one");
             return Some(peers);
+        }
+        // Without a holder, these are lower peers, which lead to `selected` too.
+        if !selected.has_holder() && !selected.list_peers().is_empty() {
+            return None;
         }
     }
 }

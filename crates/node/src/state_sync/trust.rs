@@ -2,6 +2,7 @@
 
 use std::io::ErrorKind;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -9,12 +10,14 @@ use qledger_quorum::verify_finality;
 use qledger_storage::{
     Archive, Ledger, RemoteHistory, SEGMENT_HEIGHTS, Snapshot, StorageError, read_stored_transitions,
 };
-use qledger_sync::{Conflict, ConflictKind, Server, Transport, TrustedPeers, has_former_keys};
-use qledger_types::{ChainVerifier, FinalizedBlock, Header, Height, Membership, MembershipTransition, TrustedHeader};
+use qledger_sync::{Conflict, ConflictKind, Server, TrustedPeers, has_former_keys};
+use qledger_types::{
+    CertifiedHeader, ChainVerifier, FinalizedBlock, Header, Height, Membership, MembershipTransition, TrustedHeader,
+};
 
-use super::standby::{discover_header, renew_trusted_header};
+use super::standby::{renew_trusted_header, report_missing_holder};
 use super::{
-    FetchOutcome, fetch_first_snapshot, fetch_or_recover, fetch_snapshot, install_snapshot, open_ledger,
+    FetchOptions, FetchOutcome, fetch_first_snapshot, fetch_or_recover, fetch_snapshot, install_snapshot, open_ledger,
     wait_for_state_damage,
 };
 use crate::node::Node;
@@ -27,6 +30,8 @@ const WAIT_FILE_NAME: &str = "trusted-header-wait";
 const CONFLICT_FILE_NAME: &str = "history-conflict";
 /// The error that showed that the data directory holds two histories.
 const MISMATCH_FILE_NAME: &str = "history-mismatch";
+/// Exists from a start without a block after a resolved fork until the node has caught up (F8).
+const EMPTIED_FILE_NAME: &str = "emptied-after-fork";
 const DAY_MS: u64 = 86_400_000;
 /// After this time on one history, a node no longer stops for a peer's different transition.
 const JOIN_PERIOD_MS: u64 = 3_600_000;
@@ -39,7 +44,7 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(5);
 const INSTRUCTION: &str =
     "set trusted_header to a recent HEIGHT:BLOCK_HASH from an operator whom you trust (`qledger header`)";
 
-fn read_time_ms() -> u64 {
+pub fn read_time_ms() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
 }
 
@@ -68,6 +73,26 @@ pub fn record_mismatch(node: &Node, error: StorageError) -> anyhow::Error {
     match write_marker(node, MISMATCH_FILE_NAME, &error) {
         Ok(()) => error.into(),
         Err(write_error) => write_error.context(error),
+    }
+}
+
+/// F8. The marker is durable, because a restart during the sync leaves a prefix of the kept branch.
+pub fn record_empty_start(node: &Node, ledger: Option<&Ledger>) -> Result<()> {
+    if node.config.replica.resolved_fork_height > 0 {
+        if StartingPoint::new(node, ledger)?.is_empty {
+            write_marker(node, EMPTIED_FILE_NAME, &"")?;
+        }
+        node.is_emptied.store(read_marker(node, EMPTIED_FILE_NAME)?.is_some(), Ordering::Relaxed);
+    }
+    Ok(())
+}
+
+pub fn clear_emptied_marker(node: &Node) -> Result<()> {
+    node.is_emptied.store(false, Ordering::Relaxed);
+    let path = node.config.data_dir.join(EMPTIED_FILE_NAME);
+    match std::fs::remove_file(&path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        result => result.with_context(|| format!("cannot remove {}", path.display())),
     }
 }
 
@@ -113,11 +138,12 @@ pub async fn establish_trust(
     loop {
         let is_exempt = is_known_validator(node, ledger.as_deref());
         let selected = if has_reached_header { None } else { select_header(node, ledger.as_deref(), is_exempt)? };
-        let peers = Arc::new(match (selected, find_unreached_rotation(node, ledger.as_deref())?) {
+        let peers = match (selected, find_unreached_rotation(node, ledger.as_deref())?) {
             (Some(trusted), _) => TrustedPeers::new(node.clone(), trusted),
             (None, Some(header)) => TrustedPeers::from_epoch_end(node.clone(), header),
             (None, None) => break,
-        });
+        };
+        let peers = Arc::new(peers.with_stored_blocks(Archive::open(&node.config.data_dir, node.chain_id)?));
         let head_time_ms = ledger.as_ref().map_or(0, |ledger| ledger.get_head().tip.time_ms);
         let is_usable =
             |header: &Header| is_exempt || selected.is_none() || is_recent(node, header.time_ms.max(head_time_ms));
@@ -126,7 +152,10 @@ pub async fn establish_trust(
             let renewed =
                 if may_renew { renew_trusted_header(node, &peers, wait_start_ms, is_usable).await } else { None };
             let peers = renewed.unwrap_or_else(|| Arc::clone(&peers));
-            let header = wait_for_trusted_header(&peers).await.clone();
+            let header = tokio::select! {
+                header = peers.wait_for_stored_header() => header.clone(),
+                never = discover_peers(node, &peers) => match never {},
+            };
             (peers, header)
         };
         ledger.iter().for_each(|ledger| node.connect_validators(&ledger.get_head().tip.registry.membership));
@@ -142,10 +171,9 @@ pub async fn establish_trust(
             },
         };
         ensure!(is_usable(&header), build_age_error(node, header.height));
-        node.remote_signer.iter().for_each(|signer| signer.set_lacks_trusted_header(false));
         ledger = Some(tokio::select! {
             ledger = reach_header(node, &peers, &header, ledger) => ledger?,
-            never = peers.run_discovery() => match never {},
+            never = discover_peers(node, &peers) => match never {},
         });
         if selected.is_some_and(|selected| selected != peers.get_trusted_header()) {
             // Fails if the signer's history has another block at the configured height.
@@ -312,8 +340,7 @@ pub async fn confirm_stored_history(
             || !qledger_sync::is_signed_by_current_keys(header, &memberships)
     };
     let local = read_newest_header(node)?.into_iter().chain(tip).max_by_key(|header| header.height);
-    let is_prefetched =
-        |header: &Header| starting_point.is_some_and(|start| start.is_empty && header.time_ms < start.time_ms);
+    let is_prefetched = |header: &Header| starting_point.is_some_and(|start| start.is_prefetched(header));
     if let Some(header) = local.as_ref().filter(|header| is_ambiguous(header) && is_prefetched(header)) {
         tracing::info!(header.height, "deleting the unconfirmed blocks that peers supplied during the state sync");
         let node = Arc::clone(node);
@@ -341,21 +368,8 @@ pub async fn confirm_stored_history(
     };
     let membership = memberships[memberships.len() - 1];
     for header in local.into_iter().chain(archived).filter(is_ambiguous) {
-        node.connect_validators(membership);
-        let deadline = tokio::time::Instant::now() + OLD_TIP_TIMEOUT;
-        let find_link = async {
-            let is_linked = qledger_sync::is_ancestor(&**node, &header, &snapshot.tip, OLD_TIP_TIMEOUT).await;
-            if !is_linked {
-                tokio::time::sleep_until(deadline).await;
-            }
-            is_linked
-        };
-        let is_confirmed = tokio::select! {
-            () = qledger_sync::confirm_header(&**node, &header, membership) => true,
-            is_linked = find_link => is_linked,
-        };
         ensure!(
-            is_confirmed,
+            is_confirmed(node, &header, snapshot, membership).await,
             "stored block {} is of former validator keys or at most resolved_fork_height, and no third of the current \
              stake confirms it and no peer links it to the synced state, so the node cannot exclude that the history \
              in {} conflicts with trusted_header or with its peers'; start with an empty data_dir",
@@ -364,6 +378,49 @@ pub async fn confirm_stored_history(
         );
     }
     Ok(())
+}
+
+/// Whether a third of the stake of `membership` confirms the stored `header`, or hashes link `snapshot` to it.
+async fn is_confirmed(node: &Node, header: &Header, snapshot: &Snapshot, membership: &Membership) -> bool {
+    node.connect_validators(membership);
+    // Up to `resolved_fork_height`, the snapshot is as ambiguous as the header.
+    let ambiguous =
+        snapshot.certified.iter().filter(|_| snapshot.tip.height <= node.config.replica.resolved_fork_height);
+    let headers: Vec<_> = ambiguous.map(|certified| &certified.header).chain([header]).cloned().collect();
+    let deadline = tokio::time::Instant::now() + OLD_TIP_TIMEOUT;
+    let find_link = async {
+        let lowest = qledger_sync::find_lowest_ancestor(node, header.height, &snapshot.tip, OLD_TIP_TIMEOUT).await;
+        let is_linked = lowest.block_hash == header.compute_hash() || has_archived_link(node, header, lowest).await;
+        if !is_linked {
+            tokio::time::sleep_until(deadline).await;
+        }
+        is_linked
+    };
+    tokio::select! {
+        () = qledger_sync::confirm_headers(node, &headers, membership) => true,
+        is_linked = find_link => is_linked,
+    }
+}
+
+/// Peers serve no archived header.
+async fn has_archived_link(node: &Node, header: &Header, descendant: TrustedHeader) -> bool {
+    let Some(archive) = node.archive.as_ref().filter(|_| descendant.height > header.height) else { return false };
+    tracing::info!(header.height, %descendant, "reading the archive store to link the stored history to the synced state");
+    let (history, chain_id, header) = (Arc::clone(&archive.history), node.chain_id, header.clone());
+    let search = tokio::task::spawn_blocking(move || {
+        let result = history.has_uploaded_chain(chain_id, &header, descendant);
+        result.inspect_err(|error| tracing::error!(%error, "cannot read the archive store"))
+    });
+    matches!(search.await, Ok(Ok(true)))
+}
+
+/// F7: a validator that still runs on the abandoned branch must neither replace the state of `ledger` nor stop the node.
+pub async fn may_be_abandoned(node: &Node, ledger: &Ledger, snapshot: &Snapshot, start: &StartingPoint) -> bool {
+    let Some(header) = get_tip_header(ledger).filter(|header| !start.is_prefetched(header)) else { return false };
+    // The snapshot's membership may be of the abandoned branch too.
+    let membership = Arc::clone(&ledger.get_head().tip.registry.membership);
+    snapshot.tip.height <= node.config.replica.resolved_fork_height
+        && !is_confirmed(node, &header, snapshot, &membership).await
 }
 
 /// Always fails, and keeps the node from starting until an operator resolves the fork.
@@ -401,12 +458,15 @@ async fn check_archived_fork(node: &Node, header: &Header, memberships: &[&Membe
     }
 }
 
-async fn wait_for_trusted_header(peers: &TrustedPeers<Node>) -> &Header {
-    loop {
-        if let Some(header) = discover_header(peers, WARNING_INTERVAL).await {
-            return header;
+/// Until there is a holder, logs errors and lets a remote signer prefer another node.
+async fn discover_peers(node: &Node, peers: &TrustedPeers<Node>) -> std::convert::Infallible {
+    let wait_for_holder = async {
+        while tokio::time::timeout(WARNING_INTERVAL, peers.wait_for_header()).await.is_err() {
+            report_missing_holder(peers);
         }
-    }
+        node.remote_signer.iter().for_each(|signer| signer.set_lacks_trusted_header(false));
+    };
+    tokio::join!(peers.run_discovery(), wait_for_holder).0
 }
 
 async fn reach_header(
@@ -445,14 +505,9 @@ async fn reach_header(
 /// Nodes that all have a damaged block below `trusted` would otherwise wait for each other.
 fn serve_stored_blocks(node: &Node, ledger: Option<&Arc<Ledger>>, trusted: TrustedHeader) -> Result<()> {
     let stored = ledger.map_or(Ok(None), |ledger| ledger.read_stored_header(trusted.height))?;
-    // A transition holds its header too, if the block is damaged.
-    let read_epoch_end = || {
-        let transitions = read_stored_transitions(&node.config.data_dir).ok()?.into_values();
-        transitions.map(|transition| transition.certified).find(|certified| certified.header.height == trusted.height)
-    };
-    let stored =
-        stored.or_else(read_epoch_end).filter(|certified| certified.header.compute_hash() == trusted.block_hash);
-    let server = ledger.zip(stored).map(|(ledger, header)| Server::from_unreached_header(ledger.clone(), header));
+    let stored = stored.filter(|certified| certified.header.compute_hash() == trusted.block_hash);
+    let stored = stored.or_else(|| read_epoch_end(node, trusted));
+    let server = ledger.map(|ledger| Server::from_unreached_header(ledger.clone(), stored));
     *node.sync_source.write() = server.map(Arc::new);
     Ok(())
 }
@@ -463,30 +518,31 @@ async fn advance_ledger(
     peers: &Arc<TrustedPeers<Node>>,
     ledger: Option<Arc<Ledger>>,
 ) -> Result<Option<Arc<Ledger>>> {
-    let snapshot = match &ledger {
-        Some(ledger) => fetch_snapshot(node, peers.clone(), Some(ledger)).await?,
+    let trusted = peers.get_trusted_header();
+    let options = FetchOptions { trusted_height: trusted.height, lacks_blocks: false };
+    let Some(ledger) = ledger else {
         // A peer that holds the header may have no state to offer.
-        None => match fetch_or_recover(node, fetch_first_snapshot(node, peers)).await? {
-            FetchOutcome::Fetched(snapshot) => Some(snapshot?),
-            FetchOutcome::Recovered(ledger) => return Ok(Some(ledger)),
-        },
-    };
-    if let Some(snapshot) = snapshot {
-        *node.sync_source.write() = None;
-        let closed = ledger.clone();
-        tokio::task::spawn_blocking(move || closed.iter().for_each(|ledger| ledger.flush_and_stop())).await?;
-        confirm_stored_history(node, &snapshot, ledger.and_then(|ledger| get_tip_header(&ledger)), None).await?;
-        return match install_snapshot(node, snapshot).await? {
-            None => open_ledger(node).await,
-            installed => Ok(installed),
+        return match fetch_or_recover(node, fetch_first_snapshot(node, peers, options)).await? {
+            FetchOutcome::Fetched(snapshot) => replace_state(node, peers, None, snapshot?).await,
+            FetchOutcome::Recovered(ledger) => Ok(Some(ledger)),
         };
+    };
+    if let Some(snapshot) = fetch_snapshot(node, peers.clone(), Some(&ledger), options).await? {
+        return replace_state(node, peers, Some(ledger), snapshot).await;
     }
-    let Some(ledger) = ledger else { return Ok(None) };
-    let height = ledger.get_height();
-    for peer in peers.list_peers() {
-        tokio::select! {
-            result = peers.commit_blocks(peer, &ledger) => result?,
+    let tip = read_tip(node, Some(&ledger));
+    let height = tip.height;
+    match peers.poll_ancestor_hash(height).await {
+        Some(hash) if hash != tip.block_hash => return Err(build_mismatch_error(node, trusted)),
+        Some(_) => tokio::select! {
+            result = peers.commit_available_blocks(&ledger) => result?,
             () = wait_for_state_damage(&ledger) => return reopen_ledger(node, &ledger).await,
+        },
+        None => {
+            let options = FetchOptions { lacks_blocks: true, ..options };
+            if let Some(snapshot) = fetch_snapshot(node, peers.clone(), Some(&ledger), options).await? {
+                return replace_state(node, peers, Some(ledger), snapshot).await;
+            }
         }
     }
     if ledger.get_height() == height {
@@ -496,6 +552,47 @@ async fn advance_ledger(
         tokio::time::sleep(RETRY_INTERVAL).await;
     }
     Ok(Some(ledger))
+}
+
+/// Returns `ledger` unchanged if `snapshot` is at most at the trusted height, and hashes do not link it to that header.
+async fn replace_state(
+    node: &Arc<Node>,
+    peers: &TrustedPeers<Node>,
+    ledger: Option<Arc<Ledger>>,
+    snapshot: Snapshot,
+) -> Result<Option<Arc<Ledger>>> {
+    let (trusted, height) = (peers.get_trusted_header(), snapshot.tip.height);
+    if (1..=trusted.height).contains(&height) && peers.find_ancestor_hash(height).await != Some(snapshot.tip.block_hash)
+    {
+        tracing::warn!(%trusted, height, "discarding a synced state that no headers link to the trusted header");
+        tokio::fs::remove_file(&snapshot.path).await?;
+        tokio::time::sleep(RETRY_INTERVAL).await;
+        return Ok(ledger);
+    }
+    *node.sync_source.write() = None;
+    let closed = ledger.clone();
+    tokio::task::spawn_blocking(move || closed.iter().for_each(|ledger| ledger.flush_and_stop())).await?;
+    let tip = ledger.and_then(|ledger| get_tip_header(&ledger));
+    // The data directory holds one chain, which includes every ancestor of a header that it stores.
+    if height > trusted.height || !stores_header(node, trusted)? {
+        confirm_stored_history(node, &snapshot, tip, None).await?;
+    }
+    match install_snapshot(node, snapshot).await? {
+        None => open_ledger(node).await,
+        installed => Ok(installed),
+    }
+}
+
+fn stores_header(node: &Node, trusted: TrustedHeader) -> Result<bool> {
+    let stored = Archive::open(&node.config.data_dir, node.chain_id)?.read_header(trusted.height)?;
+    Ok(stored.is_some_and(|header| header.compute_hash() == trusted.block_hash)
+        || read_epoch_end(node, trusted).is_some())
+}
+
+/// A transition holds its header too, if the block is damaged.
+fn read_epoch_end(node: &Node, trusted: TrustedHeader) -> Option<CertifiedHeader> {
+    let transitions = read_stored_transitions(&node.config.data_dir).ok()?.into_values();
+    transitions.map(|transition| transition.certified).find(|end| end.header.compute_hash() == trusted.block_hash)
 }
 
 async fn reopen_ledger(node: &Arc<Node>, ledger: &Ledger) -> Result<Option<Arc<Ledger>>> {
@@ -521,6 +618,11 @@ impl StartingPoint {
         })
     }
 
+    /// Whether peers supplied `header` to a node without a block, which has thus seen nothing of its chain being finalized.
+    fn is_prefetched(&self, header: &Header) -> bool {
+        self.is_empty && header.time_ms < self.time_ms
+    }
+
     /// Former keys must not be able to stop a node that knows which history is true.
     fn is_fatal(&self, conflict: &Conflict, now_ms: u64) -> bool {
         match conflict.kind {
@@ -532,8 +634,9 @@ impl StartingPoint {
         }
     }
 
-    /// Returns only with a conflict that the node cannot decide. It then refuses to start until an operator does.
-    pub async fn watch_conflicts(&self, node: &Node, ledger: &Arc<Ledger>) -> Result<std::convert::Infallible> {
+    /// Returns only with a conflict that the node cannot decide. The replica must then restart with `fork.json`, or after an
+    /// error the node refuses to start until an operator decides.
+    pub async fn watch_conflicts(&self, node: &Node, ledger: &Arc<Ledger>) -> Result<()> {
         let report_conflict = |conflict: &Conflict| {
             node.metrics.history_conflicts.inc();
             tracing::error!("{conflict}");
@@ -547,6 +650,15 @@ impl StartingPoint {
             let fork = crate::fork_file::read_fork(&node.config.data_dir)?;
             if fork.is_some_and(|fork| fork.own.height > node.config.replica.resolved_fork_height) {
                 return std::future::pending().await;
+            }
+            // It exchanges no certificates with an unknown key (N17, N18). An observer may just have joined a false history.
+            if is_known_validator(node, Some(ledger))
+                && let Some((own, other)) =
+                    qledger_sync::read_header(ledger, conflict.height)?.zip(conflict.certificate.clone())
+                && own.certificate.value != other.value
+            {
+                let fork = Arc::new(qledger_types::Fork { own: own.certificate, other });
+                return crate::fork_file::write_fork(&node.config.data_dir, fork);
             }
         }
         write_marker(node, CONFLICT_FILE_NAME, &conflict.height)?;
@@ -568,7 +680,7 @@ mod tests {
             (2, 999, 1000 + JOIN_PERIOD_MS, false),
         ] {
             let kind = ConflictKind::DifferentTransitions { end_time_ms };
-            let conflict = Conflict { peer: qledger_types::PublicKey::ZERO, epoch, height: 9, kind };
+            let conflict = Conflict { peer: qledger_types::PublicKey::ZERO, epoch, height: 9, kind, certificate: None };
             assert_eq!(start.is_fatal(&conflict, now_ms), expected, "{conflict:?} at {now_ms}");
         }
     }

@@ -117,5 +117,6 @@ impl Replica {
             self.signer.send_request(outbox, Purpose::Recovery, request);
         }
         self.signer.advance_position(context, outbox, votes.get_round_certificate());
+        self.context.settings.is_emptied &= !self.recovery.is_caught_up();
     }
 }

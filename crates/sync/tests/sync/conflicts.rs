@@ -103,7 +103,12 @@ async fn only_the_history_with_the_trusted_header_is_followed_and_accepted() {
     for peer_index in [0, 1] {
         let ledger = chain.open_ledger(0).await;
         peers.commit_blocks(build_peer_key(peer_index), &ledger).await.unwrap();
-        assert_eq!((ledger.get_height(), contains_header(&ledger, header)), (7, Ok(peer_index == 1)));
+        // The histories share block 1.
+        let expected_height = if peer_index == 1 { 7 } else { 1 };
+        assert_eq!(ledger.get_head().tip.block_hash, chain.get_entry(expected_height).tip.block_hash);
+    }
+    for (source, expected) in [(&fork, false), (&chain, true)] {
+        assert_eq!(contains_header(&*source.open_ledger(7).await, header), Ok(expected));
     }
     let ledgers = [sync_ledger(&chain, &server, 8).await, sync_ledger(&fork, &fork_server, 8).await];
     // Block 3 ends the epoch whose keys sign the fork.
@@ -113,7 +118,6 @@ async fn only_the_history_with_the_trusted_header_is_followed_and_accepted() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue 911")]
 async fn test_bug_911_peer_that_relays_the_trusted_header_supplies_no_false_block() {
     let (chain, fork) = (TestChain::new(8), TestChain::with_seed(8, STATIC_SEED));
     let [true_responder, false_responder] =
@@ -130,7 +134,7 @@ async fn test_bug_911_peer_that_relays_the_trusted_header_supplies_no_false_bloc
     }
     let ledger = chain.open_ledger(0).await;
     peers.commit_blocks(peers.list_peers()[0], &ledger).await.unwrap();
-    assert_eq!(ledger.get_height(), 0, "known issue 911");
+    assert_eq!(ledger.get_height(), 0);
 }
 
 #[tokio::test]
@@ -144,6 +148,7 @@ async fn test_bug_935_only_a_hash_chain_links_a_header_to_a_tip() {
         let transport = MockTransport::new(servers[..peer_count].iter().map(build_honest_responder));
         let (header, tip) = (&source.get_entry(height).finalized.block.header, &chain.get_entry(7).tip);
         let stall_timeout = if expected { TEST_TIMEOUT } else { std::time::Duration::from_secs(1) };
-        assert_eq!(qledger_sync::is_ancestor(&*transport, header, tip, stall_timeout).await, expected, "{height}");
+        let lowest = qledger_sync::find_lowest_ancestor(&*transport, height, tip, stall_timeout).await;
+        assert_eq!(lowest.block_hash == header.compute_hash(), expected, "{height}");
     }
 }
