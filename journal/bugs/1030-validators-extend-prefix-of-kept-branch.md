@@ -16,7 +16,8 @@ has complete records and no later height. Every later block would have a signer 
 - Apply the rule only up to `resolved_fork_height`. A prefix of a longer kept branch can exceed that height.
 - Refuse to start without `trusted_header`. That also stops the released procedure where the head is provable, and an earlier header would satisfy it.
 
-**Limit.** The header is the operator's statement of the head. If it names an earlier block, and the validators get no later one, they extend it.
+**Open.** The header is the operator's statement of the head. If it names an earlier block, and the validators get no later one, they extend it. That case is an expected failure.
+Waiting while a peer proves a later block fails if that peer is down or not yet connected, and lets a pruned observer of the abandoned branch halt the procedure.
 
 **Tests.** `test_bug_1030_*` in `testing/regressions`. A copied prefix replaces the timed crash. The case without `trusted_header` expected finality to resume without one, which no safe rule allows.
 It now requires the halt, and then sets the header.

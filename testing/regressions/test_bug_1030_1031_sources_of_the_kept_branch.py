@@ -119,6 +119,25 @@ def test_bug_1030_no_intact_record_restart_or_rejoin_lets_validators_extend_a_pr
         assert cluster.get_balance(9) == expected_balance
 
 
+@mark_known_bug(1030)
+def test_bug_1030_validators_do_not_extend_an_earlier_trusted_header():
+    with Cluster(interval_ms=100) as cluster:
+        add_observer(cluster, HOLDER)
+        cluster.start_nodes(HOLDER)
+        cluster.start_network()
+        cluster.wait_for_height(5, 0, HOLDER)
+        earlier_header = cluster.run_command("header 5")
+        cluster.run_command("transfer --from=1 --to=9 --amount=100")
+        expected_balance = cluster.get_balance(9)
+        cluster.wait_for_height(cluster.get_height(0) + 3, HOLDER)
+        kept_height = keep_branch(cluster, HOLDER)
+        cluster.configure_nodes({"trusted_header": earlier_header})
+        cluster.start_nodes(HOLDER, *cluster.indexes)
+        has_resumed = poll_until(lambda: cluster.get_height(0) > kept_height + 15, 30)
+        with check_regression():
+            assert not has_resumed or cluster.get_balance(9) == expected_balance
+
+
 @pytest.mark.parametrize("is_pruned", [False, True])
 def test_bug_1030_rotated_validator_supplies_the_branch_of_the_trusted_header(is_pruned):
     with Cluster(interval_ms=50) as cluster:
