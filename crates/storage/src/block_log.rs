@@ -381,6 +381,16 @@ impl BlockLog {
         self.coverage.lock().with_manifest.contains(&height)
     }
 
+    /// Whether the block has a manifest that is no newer than its own record.
+    pub fn has_original_manifest(&self, height: Height) -> Result<bool> {
+        if !self.has_manifest(height) {
+            return Ok(false);
+        }
+        let segment = self.load_segment(height)?;
+        let Slot { block, manifest } = segment.slots.lock()[segment.get_slot_index(height)];
+        Ok(block.zip(manifest).is_some_and(|((block, _), (manifest, _))| manifest.offset < block.offset))
+    }
+
     /// Verifies the checksums of the block's own record, and returns its length.
     pub fn verify_record(&self, height: Height) -> Result<Option<u64>> {
         self.read_record(height, |slot| &mut slot.block, |file, extent, _| Ok(file.read_payload(extent)?.len() as u64))

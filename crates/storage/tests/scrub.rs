@@ -139,3 +139,28 @@ fn admission_gets_an_error_instead_of_a_damaged_key() {
     flip_bit(&node.build_path("checkpoints/000000000000.state"), 4100);
     assert!(matches!(ledger.read_accounts(&[0]), Err(StorageError::StateDamaged(_))) && ledger.is_state_damaged());
 }
+
+/// The repair of a batch also replaces its ancestors, but an intact block still derives its receipts from the old copies.
+#[test]
+fn test_bug_1064_the_scrub_verifies_batches_that_only_a_block_refers_to() {
+    let (mut chain, mut node) = (Chain::new(0), Node::new());
+    (0..32).for_each(|_| chain.append_payment_block(9, Vec::new()));
+    node.settings.checkpoint_interval = 1;
+    let ledger = node.open_ledger(&chain);
+    node.commit_through_checkpoint(&ledger, &chain, 32);
+    wait_until("the blocks are indexed", || ledger.get_statistics().unindexed_height_count == 0);
+    let path = node.list_files("batches").remove(0);
+    for height in [1, 2] {
+        let batches = &chain.get_block(height).batches;
+        // The record's key, from which no receipt is derived.
+        damage_pattern(&path, &encode(&batches[0].get_header().content));
+        assert_eq!(ledger.read_block_batches(height).unwrap(), None);
+        damage_pattern(&path, &batches[0].get_transactions()[0].signature.0);
+        ledger.insert_batches(height, batches).unwrap();
+    }
+    assert_eq!(ledger.list_history_gaps(), []);
+    drop(ledger);
+    node.settings.scrub_interval_ms = 5;
+    let ledger = node.open_ledger(&chain);
+    wait_until("the blocks are missing", || ledger.list_history_gaps() == [1..=2]);
+}

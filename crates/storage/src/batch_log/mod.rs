@@ -251,8 +251,9 @@ impl BatchLog {
         self.catalog.lock().entries.get(hash).map(|entry| (entry.location, entry.parent))
     }
 
-    pub fn load_batch(&self, hash: &Hash) -> Result<Option<Arc<Batch>>> {
-        self.locate_batch(hash).map_or(Ok(None), |(location, _)| self.read_batch(location, hash))
+    /// Returns the batch's location, and the height since which it is finalized or superseded.
+    pub fn find_entry(&self, hash: &Hash) -> Option<(BatchLocation, Option<Height>)> {
+        self.catalog.lock().entries.get(hash).map(|entry| (entry.location, entry.retired_height))
     }
 
     /// A damaged batch is forgotten, so that it can be stored again.

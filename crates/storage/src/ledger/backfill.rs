@@ -40,18 +40,35 @@ impl Shared {
         Ok(Some(manifest))
     }
 
-    /// A damaged batch is listed as missing from then on.
-    pub(super) fn read_located_batch(
+    /// Passes the intact ones of the `located` batches of block `height` to `visit_batch`, and returns whether all are
+    /// intact. From then on the others are listed as missing, and so is the block if a receipt was derived from them.
+    pub(super) fn read_located_batches<'a>(
         &self,
         height: Height,
-        hash: &Hash,
-        location: BatchLocation,
-    ) -> Result<Option<Arc<Batch>>> {
-        let batch = self.batches.read_batch(location, hash)?;
-        if batch.is_none() {
-            self.update_manifest(height, |manifest| manifest.forget_batch(hash))?;
+        located: impl IntoIterator<Item = &'a (Hash, BatchLocation)>,
+        mut visit_batch: impl FnMut(Arc<Batch>),
+    ) -> Result<bool> {
+        let mut damaged_hashes = Vec::new();
+        for (hash, location) in located {
+            match self.batches.read_batch(*location, hash)? {
+                Some(batch) => visit_batch(batch),
+                None => damaged_hashes.push(hash),
+            }
         }
-        Ok(batch)
+        if !damaged_hashes.is_empty() {
+            // The block's record keeps the old locations. Decoding it first leaves the damage detectable after a crash.
+            self.stores.blocks.read_block(height)?;
+            self.update_manifest(height, |manifest| {
+                damaged_hashes.iter().for_each(|hash| manifest.forget_batch(hash))
+            })?;
+        }
+        Ok(damaged_hashes.is_empty())
+    }
+
+    /// Lists the damaged batches of block `height` as missing.
+    pub(super) fn verify_batches(&self, height: Height) -> Result<()> {
+        let manifest = self.stores.blocks.read_manifest(height)?;
+        self.read_located_batches(height, manifest.iter().flat_map(Manifest::list_located), drop).map(drop)
     }
 }
 
@@ -155,7 +172,7 @@ impl Ledger {
         {
             return build_error("its certificate or outputs do not match the finalized result");
         }
-        let _guard = self.shared.insertion_lock.lock();
+        let guard = self.shared.insertion_lock.lock();
         if !stores.blocks.has_block(height) {
             stores.monitor.escalate_write_error(stores.blocks.check_link(height - 1, &block.header))?;
             self.shared.unexpired_ids.insert_block(height, outputs.get_receipts(), tip.height);
@@ -168,7 +185,10 @@ impl Ledger {
             stores.monitor.escalate_write_error(
                 result.and_then(|()| stores.blocks.append_records(height, Some((finalized, &encoded_outputs)), None)),
             )?;
+            drop(guard);
             self.shared.trigger_maintenance();
+            // A damaged batch may have caused the loss of the block, and the surviving manifest still locates it.
+            self.shared.verify_batches(height)?;
         }
         Ok(())
     }
@@ -276,7 +296,8 @@ impl Ledger {
                 None => locations
                     .insert(self.read_manifest(height)?.iter().flat_map(Manifest::list_located).copied().collect()),
             };
-            locations.get(&hash).map_or(Ok(None), |location| self.shared.read_located_batch(height, &hash, *location))
+            let (located, mut found) = (locations.get(&hash).map(|location| (hash, *location)), None);
+            self.shared.read_located_batches(height, &located, |batch| found = Some(batch)).map(|_| found)
         };
         std::iter::from_fn(move || {
             let result = read_batch(next_hash.take()?).transpose()?;
@@ -292,9 +313,9 @@ impl Ledger {
                 (block.batches.len() >= block.finalized.block.body.cut.len()).then_some(block.batches)
             });
         };
-        // Every batch is read, so that one call lists all damaged ones as missing.
-        let batches =
-            manifest.list_located().map(|(hash, location)| self.shared.read_located_batch(height, hash, *location));
-        Ok(batches.collect::<Result<Vec<_>>>()?.into_iter().collect())
+        let mut batches = Vec::new();
+        let is_intact =
+            self.shared.read_located_batches(height, manifest.list_located(), |batch| batches.push(batch))?;
+        Ok(is_intact.then_some(batches))
     }
 }

@@ -284,7 +284,12 @@ impl Ledger {
 
     /// Finds unfinalized batches and those of the last 64 heights. May read the disk.
     pub fn load_batch(&self, hash: &Hash) -> Result<Option<Arc<Batch>>> {
-        self.shared.batches.load_batch(hash)
+        let Some((location, retired_height)) = self.shared.batches.find_entry(hash) else { return Ok(None) };
+        let batch = self.shared.batches.read_batch(location, hash)?;
+        if let Some(height) = retired_height.filter(|_| batch.is_none()) {
+            self.shared.verify_batches(height)?;
+        }
+        Ok(batch)
     }
 
     /// Removes unfinalized batches. Storing one again writes a new copy, which needs its own sync.

@@ -19,8 +19,6 @@ use crate::parity::count_segments;
 
 /// Charged for a smaller step, which bounds the rate of system calls.
 const MIN_STEP_BYTES: u64 = 256 << 10;
-/// A pass decodes one block in this many. That finds damage to a batch which the block's manifest no longer names.
-const DECODE_INTERVAL: u64 = 16;
 
 /// Each step verifies one item, and yields the number of bytes that it read.
 type Pass<'a> = Box<dyn Iterator<Item = Result<u64>> + 'a>;
@@ -149,14 +147,14 @@ impl Shared {
         let start = compute_segment_start(first_height + seed % (tip.height + 1 - first_height));
         let halves = [start..Height::MAX, 0..start].map(|half| &heights & &[half].into());
         let mut batch_segments = BTreeSet::new();
-        Box::new(halves.into_iter().flatten().flatten().map(move |height| {
-            self.scrub_height(height, (height ^ seed).is_multiple_of(DECODE_INTERVAL), &mut batch_segments)
-        }))
+        Box::new(
+            halves.into_iter().flatten().flatten().map(move |height| self.scrub_height(height, &mut batch_segments)),
+        )
     }
 
     /// Evicts a file before its first read, to reach the disk, and after its last, to leave the cache to other data.
     /// `batch_segments` holds the files of the previous block that had batches.
-    fn scrub_height(&self, height: Height, mut must_decode: bool, batch_segments: &mut BTreeSet<u64>) -> Result<u64> {
+    fn scrub_height(&self, height: Height, batch_segments: &mut BTreeSet<u64>) -> Result<u64> {
         let (blocks, start) = (&self.stores.blocks, compute_segment_start(height));
         if height == start || !blocks.has_block(height - 1) {
             blocks.evict_segment(height)?;
@@ -173,12 +171,10 @@ impl Shared {
             segments.symmetric_difference(batch_segments).for_each(|segment| self.batches.evict_segment(*segment));
             *batch_segments = segments;
         }
-        for (hash, location) in located {
-            // The block's receipts may be derived from a damaged batch.
-            must_decode |= self.read_located_batch(height, hash, *location)?.is_none();
-            byte_count += u64::from(location.extent.payload_length);
-        }
-        if must_decode {
+        byte_count += located.iter().map(|(_, location)| u64::from(location.extent.payload_length)).sum::<u64>();
+        self.read_located_batches(height, located, drop)?;
+        // The receipts may be derived from copies of batches that only the block's original manifest located.
+        if !blocks.has_original_manifest(height)? {
             blocks.read_block(height)?;
         }
         if height + 1 == start + SEGMENT_HEIGHTS {

@@ -203,3 +203,41 @@ fn a_combined_filter_finds_every_payment_and_replaces_the_probes_of_its_runs() {
         (1, None, 0)
     );
 }
+
+#[test]
+fn test_bug_1064_any_read_of_a_damaged_transaction_repairs_the_batch_and_the_block() {
+    let chain = build_chain(&[300, 300]);
+    let block = chain.get_block(1);
+    let hash = block.batches[2].compute_hash();
+    type Reader<'a> = &'a dyn Fn(&Ledger) -> bool;
+    let readers: [(&str, Reader); 4] = [
+        ("read_block_batches", &|ledger| ledger.read_block_batches(1).unwrap().is_some()),
+        ("read_batch_chain", &|ledger| ledger.read_batch_chain(1, hash).next().is_some()),
+        ("load_batch", &|ledger| ledger.load_batch(&hash).unwrap().is_some()),
+        ("read_receipts", &|ledger| ledger.read_receipts(1, 0..u32::MAX).unwrap().is_some()),
+    ];
+    let mut failed_readers = Vec::new();
+    for (name, is_readable) in readers {
+        let node = Node::new();
+        let ledger = node.open_ledger(&chain);
+        node.commit_blocks(&ledger, &chain, 1..=2);
+        wait_until("the blocks are indexed", || ledger.get_statistics().unindexed_height_count == 0);
+        damage_pattern(&node.list_files("batches")[0], &block.batches[2].get_transactions()[82].signature.0);
+        assert!(!is_readable(&ledger), "{name}");
+        // As backfill does, supplies only what the ledger lists as missing.
+        if ledger.list_history_gaps() == [1..=1] {
+            ledger.insert_block(&block.finalized).unwrap();
+        }
+        if ledger.list_incomplete_heights().contains(&1) {
+            ledger.insert_batches(1, &block.batches).unwrap();
+        }
+        drop(ledger);
+        let archive = Archive::open(&node.build_path(""), chain.genesis.compute_chain_id()).unwrap();
+        if archive.read_block(1).ok().flatten().as_ref() != Some(&*block.finalized)
+            || archive.read_block_batches(1).ok().flatten().as_ref() != Some(&block.batches)
+        {
+            failed_readers.push(name);
+        }
+    }
+    assert_eq!(failed_readers, [""; 0]);
+}
