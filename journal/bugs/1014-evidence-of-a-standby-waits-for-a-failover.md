@@ -8,5 +8,7 @@ but no block records the proof (P5) until the next failover, which may never occ
 **Cause.** A node without its signer leaves the mesh, and has no other channel for evidence. The fix of bug 988 added a failover by the simulated operator, which no guide requires of a real one.
 
 **Open.** No fix was attempted. The standby could pass its evidence through the signer, or connect as an observer. Both change a protocol.
+The handover of [bug 1016](1016-signer-reconnection-loses-pending-transfers.md) cannot help, because in this case the node's messages are lost until after the failback.
+An observer's key would need a listing by other operators. The signer would have to accept and store data from a node that it refuses.
 
 **Test.** `test_bug_1014_*` in `testing/simulator/tests/extended_faults.rs`, an expected failure.

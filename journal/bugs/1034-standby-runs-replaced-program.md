@@ -7,8 +7,14 @@ The primary restarted, and the standby got the signer. The next such transfer ha
 
 **Cause** (by reading). `programs.json` is in one node's data directory, and the signer stores only declarations. `upgrade` does not see a standby's programs either.
 
-**Workaround.** Repeat the command at the standby. In one run it exited with 0, and the transfer settled, although the runbook says that a node without the signer swaps nothing.
+**Workaround.** Repeat the command at the standby. The runbook now says so, and the test has that case.
 
-**Why it is open.** It was found too late to test a fix, and none was tried. The signer cannot hold a path that is valid on one host only.
+**Why it is open.** A standby on another host lacks the patched file, and has no connection to its primary. These options were rejected by argument, and none was built:
+
+| Option | Result |
+|---|---|
+| The signer stores the path, arguments and file hash, and a node adopts a matching local file | Helps only if the operator has already installed the file there. The signer or the other node could select any local program, such as an interpreter with arguments. An edit of `[executors]` while a node lacks the signer could not cancel it (bug 609) |
+| The signer stores the hash of the replaced program, which no node then runs | A needed validator would halt the chain at the failover, instead of at the next transfer that triggers the fault |
+| The signer stores and distributes the program | Either host could then run its own code on the other, and the hosts' platforms can differ |
 
 **Test.** `testing/regressions/test_bug_1034_*.py`, marked as expected to fail. It passes if the standby has the correct program.
