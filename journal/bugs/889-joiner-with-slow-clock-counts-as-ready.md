@@ -13,8 +13,7 @@ A model tester found it in the fix of bug 876. Two cases of bug 883 belong to it
 A limit of 0.25 s on the wait would take nodes out of their load balancers for an offset that slows no block. Starting the others' extension at its
 limit would shorten the first block further, but one silent validator would then cost 10 s per round.
 
-**Figures** (simulated: 24 validators, one-second blocks, 4 schedules, an offset of 8.5 s). They predate [bug 898](898-wrong-clock-halts-a-supermajority.md), after which the larger timeout
-matters only if the correct clocks hold at most 2/3 of the stake.
+**Figures** (simulated: 24 validators, one-second blocks, 4 schedules, an offset of 8.5 s).
 
 | The needed clock is | First block, before | First block, after | Blocks in 90 s, before | Blocks in 90 s, after |
 |---|---|---|--:|--:|

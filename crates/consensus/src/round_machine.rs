@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use qledger_quorum::{is_at_least_one_third, is_supermajority};
+use qledger_quorum::is_at_least_one_third;
 use qledger_types::{
     Certificate, Choice, Declaration, ExecutionResult, Hash, ImplementationSet, LaneCut, Lock, Phase, Round,
     RoundCertificate, ValidatorId, Value,
@@ -217,11 +217,15 @@ impl RoundMachine {
     /// of the stake show that the local clock is wrong, and not the proposer's.
     fn find_clock_timeout_ms(&self, votes: &VoteKeeper) -> Option<u64> {
         let distance_ms = self.round.clock_distance_ms.filter(|ms| *ms <= self.timeouts.max_block_age_ms)?;
-        let stake = votes.sum_accepting_stake(&votes.get_proposal(votes.get_round())?.block_hash);
+        let (round, membership) = (votes.get_round(), votes.get_membership());
+        let block_hash = votes.get_proposal(round)?.block_hash;
+        let prevotes = votes.get_tally(round, Phase::Prevote)?.list_votes();
+        let accepting =
+            prevotes.filter(|vote| matches!(vote.choice, Choice::Value(value) if value.block_hash == block_hash));
+        let stake = membership.sum_validator_stakes(accepting.map(|vote| vote.validator));
         let timeout_ms = distance_ms.div_ceil(PREVOTE_TIMEOUT_COUNT).saturating_add(self.get_step_ms());
-        (distance_ms > self.compute_max_block_age_ms(0)
-            && is_at_least_one_third(stake, votes.get_membership().sum_stake()))
-        .then_some(timeout_ms.min(self.timeouts.max_ms))
+        (distance_ms > self.compute_max_block_age_ms(0) && is_at_least_one_third(stake, membership.sum_stake()))
+            .then_some(timeout_ms.min(self.timeouts.max_ms))
     }
 
     /// Call it before [`Self::enter_round`].
@@ -504,8 +508,8 @@ impl<E: Environment> Step<'_, E> {
         }
     }
 
-    /// C8: returns whether the block has a prevote quorum, a supermajority has accepted its `time_ms`, or that is close
-    /// to the local clock. A time that is still too far ahead sets a deadline.
+    /// C8: returns whether the block has a prevote quorum, or its `time_ms` is close to the local clock. A time that is
+    /// still too far ahead sets a deadline.
     fn poll_block_time(&mut self, block_hash: &Hash, time_ms: u64) -> bool {
         if self.votes.list_prevote_quorums().any(|quorum| quorum.value.block_hash == *block_hash) {
             return true;
@@ -521,14 +525,10 @@ impl<E: Environment> Step<'_, E> {
         let wait_ms = time_ms.saturating_sub(unix_ms).saturating_sub(MAX_CLOCK_LEAD_MS);
         let is_accepted = unix_ms.saturating_sub(time_ms) <= max_age_ms
             && (is_lowest || self.deadlines.poll_deadline(self.deadlines.now_ms.saturating_add(wait_ms)));
-        // The first supermajority has no prevote that relied on another, so it bounds the time as a quorum does.
-        if is_accepted
-            || is_supermajority(self.votes.sum_accepting_stake(block_hash), self.votes.get_membership().sum_stake())
-        {
-            return true;
+        if !is_accepted {
+            self.machine.round.clock_distance_ms = Some(unix_ms.saturating_sub(held_ms).abs_diff(time_ms));
         }
-        self.machine.round.clock_distance_ms = Some(unix_ms.saturating_sub(held_ms).abs_diff(time_ms));
-        false
+        is_accepted
     }
 
     /// C10: the value of the round's prevote quorum if this node computed it, and otherwise `nil`.

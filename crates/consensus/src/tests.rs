@@ -442,18 +442,3 @@ fn test_bug_402_only_a_block_that_no_supermajority_prevoted_counts_as_failed() {
     });
     assert_eq!(counts, [1, 0, 0]);
 }
-
-#[test]
-fn test_bug_898_only_a_supermajority_of_values_waives_the_local_clock() {
-    let (value, failed) = (Choice::Value(build_value(0)), Choice::Failed(BLOCK_HASH));
-    for (second_choice, expected) in [(None, None), (Some(failed), None), (Some(value), Some((Phase::Prevote, value)))]
-    {
-        let mut fixture = Fixture::new();
-        fixture.environment.now_ms = 60_000;
-        fixture.add_proposal(None);
-        fixture.environment.now_ms = 1;
-        fixture.add_votes(Phase::Prevote, value, &[0]);
-        second_choice.into_iter().for_each(|choice| fixture.add_votes(Phase::Prevote, choice, &[2]));
-        assert_eq!(get_choice(fixture.poll_after(0)), expected);
-    }
-}

@@ -244,14 +244,6 @@ impl VoteKeeper {
         }
     }
 
-    /// The stake that has prevoted a value of `block_hash` in the current round, and so accepted its time (C8).
-    pub(crate) fn sum_accepting_stake(&self, block_hash: &Hash) -> u64 {
-        let prevotes = self.get_tally(self.get_round(), Phase::Prevote).into_iter().flat_map(Tally::list_votes);
-        let accepting =
-            prevotes.filter(|vote| matches!(vote.choice, Choice::Value(value) if value.block_hash == *block_hash));
-        self.membership.sum_validator_stakes(accepting.map(|vote| vote.validator))
-    }
-
     /// The block that over two thirds of the stake have named, with any result or none.
     fn find_supermajority_block(&self, prevotes: &Tally) -> Option<Hash> {
         let mut stakes = prevotes.sum_block_stakes().into_iter();

@@ -39,9 +39,7 @@ pub enum VotingError {
     ExecutorCrashing,
     #[error("its executor is restarting")]
     ExecutorRestarting,
-    #[error(
-        "its clock is wrong, or proposals reach it too late: on its own it would refuse or delay most recent blocks"
-    )]
+    #[error("its clock is wrong, or proposals reach it too late: it would refuse or delay most recent blocks")]
     WrongClock,
     #[error("it lacks batches of the proposed blocks, and no peer has supplied them; follow docs/halt-runbook.md")]
     MissingBatches,

@@ -12,7 +12,7 @@ use qledger_types::{
 use rustc_hash::FxHashMap;
 
 use crate::node::NodeIndex;
-use crate::quorum_oracle::{Support, Supporters, is_quorum, is_under_one_third};
+use crate::quorum_oracle::{Support, Supporters, is_quorum};
 use crate::world::World;
 use crate::{Checked, Counter, require};
 
@@ -112,14 +112,6 @@ impl VoteChecker {
     fn has_block_quorum(&self, membership: &Membership, block_hash: Hash) -> bool {
         let mut values = self.prevotes.keys().filter(|(_, value)| value.block_hash == block_hash);
         values.any(|(height, value)| self.has_prevote_quorum(membership, *height, *value, 0..=Round::MAX))
-    }
-
-    /// Whether over two thirds of the stake have prevoted values of the block in `round`.
-    fn has_block_supermajority(&self, membership: &Membership, block_hash: Hash, round: Round) -> bool {
-        let values = self.prevotes.iter().filter(|((_, value), _)| value.block_hash == block_hash);
-        let voters = values.filter_map(|(_, by_round)| by_round.get(&round)).flat_map(|voters| voters.keys().copied());
-        let voters = BTreeSet::from_iter(voters);
-        is_under_one_third(membership, |id| !voters.contains(&id))
     }
 
     fn has_prevote_quorum(
@@ -225,11 +217,9 @@ impl World {
         let is_timely = (earliest_ms..=(unix_ms + MAX_CLOCK_LEAD_MS).max(parent.time_ms + 1)).contains(&time_ms);
         // A repeated prevote was checked when it was first requested.
         if self.vote_checker.requested_prevotes.insert((*validator, *round, value.block_hash)) && !is_timely {
-            let membership = &parent.registry.membership;
             require!(
-                self.vote_checker.has_block_quorum(membership, value.block_hash)
-                    || self.vote_checker.has_block_supermajority(membership, value.block_hash, *round),
-                "C8: node {node} prevoted a block with time {time_ms} and no supermajority at local time {unix_ms}"
+                self.vote_checker.has_block_quorum(&parent.registry.membership, value.block_hash),
+                "C8: node {node} prevoted a block with time {time_ms} and no prevote quorum at local time {unix_ms}"
             );
             self.coverage.increment_count(Counter::PrevoteBeyondClockTolerance);
         }
