@@ -5,13 +5,16 @@ import socketserver
 import threading
 from contextlib import suppress
 
+import pytest
+
 from cluster import Cluster
-from cluster_clients import open_account, submit_transactions
+from cluster_clients import BODY_BYTES, open_account, settle_transactions, submit_transactions
 from cluster_operations import override_address, prepare_rotation
 from isolation import start_call
 from polling import poll_until, wait_for_value
 from proxies import start_server
-from regression import check_regression, mark_known_bug
+from qledger.transactions import sign_bulk
+from regression import check_regression
 
 OWNER, PEERS, TRANSFER_COUNT = 3, (0, 1, 2), 100
 
@@ -39,7 +42,12 @@ def start_uplink_proxy(cluster, peer, uplink_failure):
     override_address(cluster, peer, OWNER, cluster.reserve_address())
 
 
-def count_settled_transfers(cluster, is_owner_running):
+def count_stored_copies(cluster, transfer):
+    paths = cluster.get_data_directory(0).glob("batches/*.log")
+    return sum(path.read_bytes().count(transfer.data[-24:]) for path in paths)
+
+
+def count_settled_transfers(cluster, restarts_with_former_key):
     """Rotate OWNER's key while only it holds TRANSFER_COUNT pending transfers, and restart it with the new key."""
     uplink_failure = threading.Event()
     for peer in PEERS:
@@ -49,27 +57,35 @@ def count_settled_transfers(cluster, is_owner_running):
     prepare_rotation(cluster, OWNER)
     new_key = cluster.run_command(f"key show nodes/{OWNER}/next.key")
     cluster.wait_for_blocks(OWNER, 2)
-    transfers = sender.sign_transfers(cluster.get_height(OWNER), TRANSFER_COUNT)
+    height = cluster.get_height(OWNER)
+    transfers = [sender.sign_transaction(height), *sender.sign_transfers(height, TRANSFER_COUNT - 1)]
     uplink_failure.set()
     assert {result.outcome for result in submit_transactions(cluster, OWNER, transfers)} == {"pending"}
-    if not is_owner_running:
-        cluster.stop_processes(OWNER)
     cluster.run_command("membership submit rotation.json --config=nodes/0/node.toml")
-    if is_owner_running:
-        wait_for_value(lambda: new_key in str(cluster.get_json(OWNER, "/v1/membership?min_height=0")), 30)
-        cluster.stop_processes(OWNER)
+    wait_for_value(lambda: new_key in str(cluster.get_json(OWNER, "/v1/membership?min_height=0")), 30)
+    if restarts_with_former_key:
+        cluster.restart_node(OWNER)
+        wait_for_value(lambda: cluster.read_log(OWNER).count("starting the replica") > 1)
+    cluster.stop_processes(OWNER)
     assert cluster.get_balance(1) == balance
+    # A client resends one transfer, which OWNER must therefore not resubmit.
+    settle_transactions(cluster, 0, transfers[:1])
+    # One row of the bulk settles too, but the bulk's signature still needs it.
+    settle_transactions(cluster, 0, sign_bulk(sender.chain_id, sender.key, [transfers[1].data[:BODY_BYTES]]))
+    cluster.wait_for_blocks(0, 10)
+    copy_count = count_stored_copies(cluster, transfers[0])
     uplink_failure.clear()
     cluster.configure_nodes({"key_path": "next.key"}, OWNER)
     cluster.start_nodes(OWNER)
     cluster.wait_until_voting(OWNER)
     poll_until(lambda: cluster.get_balance(1) == balance + TRANSFER_COUNT, 25)
+    assert count_stored_copies(cluster, transfers[0]) == copy_count > 0
     return cluster.get_balance(1) - balance
 
 
-@mark_known_bug(1055)
-def test_bug_1055_owner_resubmits_its_batches_after_running_through_its_rotation():
+@pytest.mark.parametrize("restarts_with_former_key", [False, True])
+def test_bug_1055_owner_resubmits_its_batches_after_running_through_its_rotation(restarts_with_former_key):
     with Cluster(interval_ms=50) as cluster:
-        settled_count = count_settled_transfers(cluster, is_owner_running=True)
+        settled_count = count_settled_transfers(cluster, restarts_with_former_key)
         with check_regression():
             assert settled_count == TRANSFER_COUNT

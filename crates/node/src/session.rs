@@ -340,8 +340,19 @@ impl ReplicaSession {
     /// Reads the disk on the replica thread, which keeps the order of effects. Only the own lane resubmits (C26, C31).
     fn resubmit_batches(&self, hashes: &[Hash]) -> Result<()> {
         let send_event = self.build_event_sender();
+        let own_key = self.node.key.get_public_key();
+        let own_validator = self.tip.registry.membership.validators.iter().find(|validator| validator.key == own_key);
         for hash in hashes {
             match self.ledger.load_batch(hash)? {
+                // The lane's successors may have resubmitted it long ago, and duplicates use the burst pool.
+                Some(batch)
+                    if own_validator.is_some_and(|own| own.former_keys.contains(&batch.get_header().signer)) =>
+                {
+                    let transactions = self.ledger.filter_executable_units(batch.get_transactions())?;
+                    if !transactions.is_empty() {
+                        send_event(Event::Intake(transactions));
+                    }
+                }
                 Some(batch) => send_event(Event::Intake(batch.get_transactions().into())),
                 None => tracing::warn!(%hash, "cannot resubmit a missing batch; its senders must retry"),
             }

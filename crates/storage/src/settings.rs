@@ -16,7 +16,8 @@ pub struct StorageSettings {
     /// Threads that update the certified state and verify files at start.
     #[serde(skip)]
     pub state_thread_count: usize,
-    /// If this is a validator's key, the ledger prepares its executors' import while it replays blocks at start.
+    /// If this is a validator's key, the ledger prepares its executors' import while it replays blocks at start,
+    /// and recovers the unfinalized batches of that validator's former keys.
     #[serde(skip)]
     pub node_key: Option<qledger_types::PublicKey>,
     /// Under light load, checkpoints are at multiples of this height.

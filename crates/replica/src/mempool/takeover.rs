@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use qledger_types::{BatchHeader, Hash, LaneMessage, LaneTip, Message, ValidatorId};
+use qledger_types::{BatchHeader, Hash, LaneMessage, LaneTip, Message, Validator, ValidatorId};
 
 use crate::context::Context;
 use crate::outbox::Outbox;
@@ -48,12 +48,19 @@ fn find_rank(context: &Context, lane: ValidatorId) -> Option<usize> {
 impl Takeovers {
     /// `stored` are the batches from before a restart.
     pub fn new(context: &Context, stored: &[BatchHeader]) -> Self {
-        let is_inherited = |batch: &&BatchHeader| {
-            let owner = context.get_membership().get_active(batch.lane);
-            owner.is_some_and(|owner| owner.key == context.public_key && owner.former_keys.contains(&batch.signer))
+        let list_former_batches = |is_own: &dyn Fn(&Validator) -> bool| {
+            let is_selected = |batch: &&BatchHeader| {
+                let owner = context.get_membership().get_active(batch.lane).filter(|owner| is_own(owner));
+                owner.is_some_and(|owner| owner.key != batch.signer && owner.former_keys.contains(&batch.signer))
+            };
+            Vec::from_iter(stored.iter().filter(is_selected).map(BatchHeader::compute_hash))
         };
+        let key = context.public_key;
+        let retained = list_former_batches(&|owner| owner.key != key && owner.former_keys.contains(&key));
         Self {
-            inherited: stored.iter().filter(is_inherited).map(BatchHeader::compute_hash).collect(),
+            inherited: list_former_batches(&|owner| owner.key == key),
+            retained: (!retained.is_empty())
+                .then(|| (context.now.monotonic_ms.saturating_add(OWNER_RETENTION_MS), retained)),
             ..Self::default()
         }
     }
@@ -89,8 +96,9 @@ impl Takeovers {
     }
 
     /// Takes the batches that fewer than [`SUCCESSOR_COUNT`] validators have claimed, of each lane whose turn has come.
-    pub fn take_due_batches(&mut self, outbox: &mut Outbox) {
-        if !self.inherited.is_empty() {
+    pub fn take_due_batches(&mut self, outbox: &mut Outbox, is_caught_up: bool) {
+        // Until then the node seals nothing, and does not know which transactions have executed.
+        if is_caught_up && !self.inherited.is_empty() {
             outbox.push_effect(Effect::DropBatches { batches: std::mem::take(&mut self.inherited), resubmit: true });
         }
         if let Some((_, batches)) =

@@ -87,6 +87,8 @@ fn test_bug_857_owner_keeps_its_batches_for_a_restart_with_the_new_key() {
     let batch = Batch::seal(&CHAIN_ID, &former_key, OWNER, LaneTip::EMPTY, build_transactions());
     let batches = vec![batch.get_header().content];
     let mut fixture = Fixture::boot_validator(OWNER, Options { tip, batches, ..Options::default() });
+    assert_eq!(take_resubmitted(&mut fixture), []);
+    fixture.complete_recovery();
     assert_eq!(take_resubmitted(&mut fixture), [batch.compute_hash()]);
 }
 

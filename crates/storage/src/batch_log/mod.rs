@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use crossbeam_channel::{Receiver, Sender};
 use parking_lot::{Condvar, Mutex};
-use qledger_types::{Batch, BatchHeader, ChainTip, Hash, Height, LaneTip, ValidatorId};
+use qledger_types::{Batch, BatchHeader, ChainTip, Hash, Height, LaneTip, PublicKey, ValidatorId};
 
 pub use self::segment::BatchLocation;
 use self::segment::{EncodedBatch, SegmentWriter, is_unfinalized};
@@ -104,12 +104,14 @@ fn count_memory_bytes(batch: &Batch) -> u64 {
     (size_of::<Batch>() + size_of_val(batch.get_transactions())) as u64
 }
 
-/// Whether a removal or a key rotation, which a state sync may have skipped, prevents the batch's finalization.
-fn is_obsolete(tip: &ChainTip, header: &BatchHeader) -> bool {
+/// Whether a removal or a key rotation, which a state sync may have skipped, prevents the batch's finalization, and this
+/// node will not resubmit it. The replica drops the batches of its own former keys (C26).
+fn is_obsolete(tip: &ChainTip, header: &BatchHeader, node_key: Option<PublicKey>) -> bool {
     let membership = &tip.registry.membership;
     membership.validators.get(usize::from(header.lane)).is_some_and(|validator| {
+        let is_own_lane = node_key.is_some_and(|key| key == validator.key || validator.former_keys.contains(&key));
         membership.get_active(header.lane).is_none()
-            || validator.key != header.signer && validator.former_keys.contains(&header.signer)
+            || !is_own_lane && validator.key != header.signer && validator.former_keys.contains(&header.signer)
     })
 }
 
@@ -156,7 +158,8 @@ impl BatchLog {
             if catalog.entries.contains_key(&hash) {
                 continue;
             }
-            let is_unfinalized = is_unfinalized(lane_tips, header.lane, header.sequence) && !is_obsolete(tip, &header);
+            let is_unfinalized = is_unfinalized(lane_tips, header.lane, header.sequence)
+                && !is_obsolete(tip, &header, settings.node_key);
             catalog.insert_entry(hash, &header, location, (!is_unfinalized).then_some(tip.height));
             catalog.recovered_headers.extend(is_unfinalized.then_some(header));
         }

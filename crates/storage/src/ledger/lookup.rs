@@ -2,7 +2,9 @@
 
 use std::ops::{ControlFlow, Range};
 
-use qledger_types::{AccountId, Height, Receipt, TransactionId};
+use qledger_types::{
+    AccountId, Height, Receipt, Records, Transaction, TransactionId, compute_transaction_ids, split_units,
+};
 use rangemap::RangeSet;
 
 use super::Ledger;
@@ -95,6 +97,23 @@ impl Ledger {
     /// expired ids may read the disk.
     pub fn find_outcomes(&self, ids: &[TransactionId]) -> Result<(Height, Vec<Outcome>)> {
         self.repeat_until_stable(|| self.try_find_outcomes(ids))
+    }
+
+    /// Returns the whole units that have an unexpired transaction without a known result. May read the disk.
+    pub fn filter_executable_units(&self, transactions: &[Transaction]) -> Result<Records<Transaction>> {
+        let (height, ids) = (self.get_height(), compute_transaction_ids(&self.get_chain_id(), transactions));
+        let (indexes, ids): (Vec<_>, Vec<_>) =
+            ids.into_iter().enumerate().filter(|(_, id)| id.get_expiry_height() > height).unzip();
+        let mut is_executable = vec![false; transactions.len()];
+        for (index, outcome) in indexes.into_iter().zip(self.find_outcomes(&ids)?.1) {
+            is_executable[index] = !matches!(outcome, Outcome::Executed(_));
+        }
+        let mut end = 0;
+        let units = split_units(transactions).filter(|unit| {
+            end += unit.len();
+            is_executable[end - unit.len()..end].contains(&true)
+        });
+        Ok(units.flatten().copied().collect())
     }
 
     fn try_find_outcomes(&self, ids: &[TransactionId]) -> Result<Option<(Height, Vec<Outcome>)>> {
