@@ -76,6 +76,8 @@ pub struct Uploader {
     import: BlockImport,
     /// Whether the current step has imported anything.
     is_importing: bool,
+    /// Whether the last call of `extend_volume` succeeded and had work.
+    is_uploading: bool,
     recovery_wait: BackfillWait,
     scrub: ArchiveScrub,
     completion: Option<VolumeCompletion>,
@@ -105,6 +107,7 @@ impl Uploader {
             recovery: VolumeRecovery::default(),
             import: BlockImport::new(archive, ledger.get_chain_id()),
             is_importing: false,
+            is_uploading: false,
             recovery_wait: BackfillWait::default(),
             scrub: ArchiveScrub::default(),
             completion: None,
@@ -143,14 +146,18 @@ impl Uploader {
         Ok(handle)
     }
 
-    /// The delay after a failed step. The failure may be a gap that only the recovery closes, so that continues.
+    /// The delay after a failed step. The failure may be a gap that only the recovery closes, so that continues. So does
+    /// an upload that did not fail.
     fn recover_until(&mut self, end_time: Instant) {
         let archive = Arc::clone(&self.archive);
         while Instant::now() < end_time {
             let _guard = archive.upload_lock.lock();
             let ledger = self.ledger.upgrade().filter(|_| !self.is_stopped.load(Ordering::Relaxed));
-            let recover =
-                |ledger: Arc<_>| anyhow::Ok(self.import_payment_ids(&ledger)? | self.recover_catalog(&ledger)?);
+            let recover = |ledger: Arc<_>| {
+                self.is_uploading =
+                    std::mem::take(&mut self.is_uploading) && self.extend_volume(&ledger, &archive.get_catalog())?;
+                anyhow::Ok(self.is_uploading || self.import_payment_ids(&ledger)? | self.recover_catalog(&ledger)?)
+            };
             let result = ledger.map_or(Ok(false), recover);
             if !result.inspect_err(|error| archive.report_error(error)).unwrap_or(false) {
                 break;
@@ -208,6 +215,7 @@ impl Uploader {
             self.release_due_volume(&ledger, &archive.get_catalog()),
             self.extend_volume(&ledger, &archive.get_catalog()),
         ];
+        self.is_uploading = matches!(results, [.., Ok(true)]);
         results.into_iter().try_fold(false, |had_work, result| Ok(had_work | result?))
     }
 

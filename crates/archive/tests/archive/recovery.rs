@@ -351,3 +351,17 @@ fn test_bug_883_recovery_continues_during_the_delay_after_a_failed_step() {
     // Each error starts one delay.
     assert_eq!(fixture.archive.get_statistics().error_count, 1);
 }
+
+#[test]
+fn test_bug_1071_upload_continues_while_the_release_waits_for_a_gap() {
+    let (node, config) = build_node();
+    let fixture = open_snapshot(node, ArchiveConfig { volume_heights: 64, ..config });
+    backfill_blocks(&fixture.ledger, 65, LAST_HEIGHT);
+    fixture.ledger.set_unavailable_heights([64].into());
+    let _handle = build_uploader(&fixture.archive, &fixture.ledger, true).start_thread().unwrap();
+    wait_until("the last block is uploaded", || fixture.archive.get_statistics().uploaded_height == LAST_HEIGHT);
+    // Each error starts one delay. With one upload step after each, there would be at least four.
+    let statistics = fixture.archive.get_statistics();
+    assert!((1..4).contains(&statistics.error_count), "error_count is {}", statistics.error_count);
+    assert_eq!(statistics.released_height, 0);
+}
