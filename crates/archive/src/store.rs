@@ -90,6 +90,14 @@ fn build_client_options(endpoint: &url::Url) -> ClientOptions {
     options.with_proxy_url(endpoint.as_str()).with_proxy_excludes("*,0.0.0.0/0,::/0")
 }
 
+/// If `directory` is set-group-ID, creates the ancestors of `path` with its group's access. A later `chmod` would clear
+/// their inherited bit unless this user is in the group, and systemd's `RestrictSUIDSGID=` refuses it.
+fn create_shared_directories(directory: &std::path::Path, path: &std::path::Path) -> std::io::Result<()> {
+    let shared_mode = directory.metadata()?.permissions().mode();
+    let parent = path.parent().filter(|_| shared_mode & SET_GROUP_ID_BIT != 0);
+    parent.map_or(Ok(()), |parent| qledger_files::create_directories_with_umask(parent, 0o007 | !shared_mode & 0o070))
+}
+
 /// If `directory` is set-group-ID, gives its group the same access to `path` and the directories between them. The
 /// node's umask excludes the group.
 async fn share_with_group(directory: &std::path::Path, path: &std::path::Path) -> std::io::Result<()> {
@@ -249,6 +257,14 @@ impl Store {
 
     /// Returns once the object is durable and has been read back.
     pub fn write_object(&self, name: &str, bytes: Vec<u8>, hash: &Hash) -> ArchiveResult<()> {
+        if let Some(directory) = self.directory.clone() {
+            let path = directory.join(&self.prefix).join(name);
+            let creation = RUNTIME.spawn_blocking(move || {
+                create_shared_directories(&directory, &path)
+                    .map_err(|error| ArchiveError::Unavailable(format!("{}: {error}", directory.display())))
+            });
+            wait_for_future(limit_duration(REQUEST_TIMEOUT, async { creation.await.expect("RUNTIME never stops") }))?;
+        }
         match wait_for_future(self.send_request(name, self.objects.put(&name.into(), bytes.into()))) {
             Err(ArchiveError::Damaged(_)) => return Err(ArchiveError::Unavailable("the bucket does not exist".into())),
             result => drop(result?),

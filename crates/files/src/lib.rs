@@ -88,3 +88,40 @@ pub fn lower_thread_priority(nice_increment: i32) {
         libc::nice(nice_increment);
     }
 }
+
+/// Creates `path` and its missing ancestors durably, under `umask` instead of the process's. Does nothing where a thread
+/// cannot have its own umask, as under a seccomp filter that denies `unshare`.
+pub fn create_directories_with_umask(path: &Path, umask: u32) -> io::Result<()> {
+    let missing: Vec<_> = path.ancestors().take_while(|ancestor| !ancestor.exists()).collect();
+    if missing.is_empty() {
+        return Ok(());
+    }
+    let create_directories = || {
+        if set_thread_umask(umask).is_err() {
+            return Ok(());
+        }
+        std::fs::create_dir_all(path)?;
+        missing.iter().copied().try_for_each(sync_parent)
+    };
+    std::thread::scope(|scope| {
+        let thread = std::thread::Builder::new().spawn_scoped(scope, create_directories)?;
+        thread.join().expect("create_directories does not panic")
+    })
+}
+
+/// Also detaches the calling thread from the process's working directory.
+#[cfg(target_os = "linux")]
+fn set_thread_umask(umask: u32) -> io::Result<()> {
+    // SAFETY: the call accesses no memory.
+    if unsafe { libc::unshare(libc::CLONE_FS) } != 0 {
+        return Err(io::Error::last_os_error());
+    }
+    // SAFETY: `umask` takes an integer and cannot fail.
+    unsafe { libc::umask(umask) };
+    Ok(())
+}
+
+#[cfg(not(target_os = "linux"))]
+fn set_thread_umask(_umask: u32) -> io::Result<()> {
+    Err(io::ErrorKind::Unsupported.into())
+}
