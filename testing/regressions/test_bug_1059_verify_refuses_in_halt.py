@@ -6,7 +6,7 @@ import pytest
 
 from cluster import Cluster
 from polling import wait_for_value
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 COMMAND_LINES = ["verify receipt.json", "audit nodes/1/data"]
 
@@ -18,7 +18,6 @@ def save_receipt(cluster):
     cluster.wait_for_blocks(1, 3)
 
 
-@mark_known_bug(1059)
 @pytest.mark.parametrize("command_line", COMMAND_LINES)
 def test_bug_1059_new_machine_verifies_in_a_halt(command_line):
     with Cluster() as cluster:
@@ -28,3 +27,5 @@ def test_bug_1059_new_machine_verifies_in_a_halt(command_line):
         result = cluster.try_command(command_line, nodes=[1, 2, 3], machine="b")
         with check_regression():
             assert result.returncode == 0, result.stderr
+            assert result.stderr.count("a later block may exist") == 1, result.stderr
+            assert "only their certificates" not in result.stderr

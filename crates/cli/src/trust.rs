@@ -1,6 +1,7 @@
 //! Ties a proof or an archive to a recent trusted header. Certificates alone do not suffice, because former validator
 //! keys can certify another history from the same genesis.
 
+use std::sync::Once;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
@@ -8,7 +9,9 @@ use qledger_client::{ChainState, Client, ClientError, ClientOptions, StateLocati
 use qledger_types::{CertifiedHeader, Genesis, TrustedHeader};
 
 use crate::connection::{NetworkArguments, run_async};
+use crate::output::print_progress;
 
+const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
 const NODE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A key rotation after the stored header is unknown offline, so this bounds the age of an undetected one.
 const MAX_STORED_HEADER_AGE: Duration = Duration::from_hours(24);
@@ -30,7 +33,7 @@ pub fn confirm_header(
     let mut node_failure = String::from("no node is listed");
     let mut has_nodes = false;
     if network.devnet.is_some() || !network.urls.is_empty() {
-        match run_async(async { Ok(network.build_client(NODE_TIMEOUT)?.confirm_header(certified).await) }) {
+        match run_async(async { Ok(confirm_with_nodes(&network.build_client(NODE_TIMEOUT)?, certified).await) }) {
             Ok(Ok(header)) => {
                 let text = format!("{}, from the listed nodes", convert_header(&header));
                 return Ok(Confirmation { text, is_from_nodes: true });
@@ -78,10 +81,43 @@ fn confirm_later_header(
 ) -> Result<Option<VerifiedHeader>> {
     // The trusted header does not vouch for these answers, so they must not enter the stored state.
     let client = build_stateless_client(network, genesis)?;
-    match run_async(async { Ok(client.confirm_header(certified).await) })? {
+    match run_async(async { Ok(confirm_with_nodes(&client, certified).await) })? {
         Err(error) if !error.is_fatal() && client.get_verified_height() == 0 => Ok(None),
         result => Ok(Some(result?)),
     }
+}
+
+async fn confirm_with_nodes(client: &Client, certified: &CertifiedHeader) -> Result<VerifiedHeader, ClientError> {
+    read_with_halt_fallback(client, async || client.confirm_header(certified).await).await
+}
+
+/// Runs `read`, and repeats it with a warning if the read barrier blocked it.
+pub async fn read_with_halt_fallback(
+    client: &Client,
+    read: impl AsyncFn() -> Result<VerifiedHeader, ClientError>,
+) -> Result<VerifiedHeader, ClientError> {
+    static WARNING: Once = Once::new();
+    match read().await {
+        Err(error) if is_read_barrier_blocked(client, &error).await => {
+            // It verifies a header without the barrier. Later reads have that height as `min_height`, and need none.
+            client.get_recent_membership().await?;
+            let header = read().await?;
+            WARNING.call_once(|| {
+                print_progress!(
+                    "warning: no supermajority confirms that the listed nodes are current, so a later block may exist"
+                );
+            });
+            Ok(header)
+        }
+        result => result,
+    }
+}
+
+/// Whether a node answers, but the first read of a client without a stored header fails, as in a halt.
+async fn is_read_barrier_blocked(client: &Client, error: &ClientError) -> bool {
+    error.is_retryable()
+        && client.get_verified_height() == 0
+        && matches!(tokio::time::timeout(REPORT_TIMEOUT, client.get_halt_report()).await, Ok(Ok(_)))
 }
 
 /// A client of the listed nodes that neither reads nor writes the stored state.

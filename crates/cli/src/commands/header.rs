@@ -4,14 +4,11 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::Result;
-use qledger_client::{Client, ClientError};
 use qledger_types::Height;
 
 use crate::connection::{NetworkArguments, run_async};
-use crate::output::{print_line, print_progress};
-use crate::trust::convert_header;
-
-const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
+use crate::output::print_line;
+use crate::trust::{convert_header, read_with_halt_fallback};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -30,27 +27,7 @@ pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
         Some(height) => client.get_header(height).await,
         None => client.get_latest_header().await,
     };
-    let header = run_async(async {
-        match fetch_header().await {
-            Err(error) if is_read_barrier_blocked(&client, &error).await => {
-                // It verifies a header without the barrier. Later reads have that height as `min_height`, and need none.
-                client.get_recent_membership().await?;
-                let header = fetch_header().await?;
-                print_progress!(
-                    "warning: no supermajority confirms that the listed nodes are current, so a later block may exist"
-                );
-                Ok(header)
-            }
-            result => Ok(result?),
-        }
-    })?;
+    let header = run_async(async { Ok(read_with_halt_fallback(&client, fetch_header).await?) })?;
     print_line!("{}", convert_header(&header));
     Ok(ExitCode::SUCCESS)
-}
-
-/// Whether a node answers, but the first read of a client without a stored header fails, as in a halt.
-async fn is_read_barrier_blocked(client: &Client, error: &ClientError) -> bool {
-    error.is_retryable()
-        && client.get_verified_height() == 0
-        && matches!(tokio::time::timeout(REPORT_TIMEOUT, client.get_halt_report()).await, Ok(Ok(_)))
 }

@@ -8,7 +8,7 @@ use qledger_types::{Genesis, Height, TrustedHeader};
 
 use super::source::Source;
 use crate::connection::{NetworkArguments, run_async};
-use crate::trust::{build_stateless_client, convert_header};
+use crate::trust::{build_stateless_client, convert_header, read_with_halt_fallback};
 
 pub struct Anchor {
     pub block: Option<TrustedHeader>,
@@ -69,7 +69,8 @@ async fn find_network_block(
     last_height: Height,
 ) -> Result<Option<TrustedHeader>> {
     let stored_height = source.find_last_height()?.unwrap_or(0);
-    let max_height = stored_height.min(client.get_latest_header().await?.height);
+    let latest = read_with_halt_fallback(client, async || client.get_latest_header().await).await?;
+    let max_height = stored_height.min(latest.height);
     let (mut height, mut step) = (last_height.min(max_height), SEGMENT_HEIGHTS);
     let is_pruned = |error: ClientError| error.get_code() == Some(ErrorCode::HistoryUnavailable);
     while height < max_height && client.get_header(height).await.is_err_and(is_pruned) {
