@@ -4,7 +4,7 @@
 //! journal or genesis that the command line does not mention.
 
 use std::fs::{self, File, Permissions};
-use std::io::{BufReader, BufWriter, ErrorKind, Read, Write};
+use std::io::{BufRead, BufReader, BufWriter, ErrorKind, Read, Write};
 use std::os::unix::fs::{FileTypeExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
@@ -31,9 +31,11 @@ enum Destination {
     },
 }
 
+/// Ignores a UTF-8 byte order mark and a carriage return, which a spreadsheet adds when it saves the file.
 pub fn has_csv_header(file: File, header: &str) -> bool {
-    let expected = format!("{header}\n");
-    std::io::read_to_string(file.take(expected.len() as u64)).is_ok_and(|actual| actual == expected)
+    let max_length = format!("\u{feff}{header}\r\n").len() as u64;
+    let first_line = BufReader::new(file.take(max_length)).lines().next().and_then(Result::ok);
+    first_line.is_some_and(|line| line.strip_prefix('\u{feff}').unwrap_or(&line) == header)
 }
 
 impl OutputFile {

@@ -1,0 +1,13 @@
+# Bug 1079: A result file that a spreadsheet has saved stops `pay`
+
+Found by a model tester.
+
+**How it showed.** With a byte order mark and CRLF in its result file, `pay` exited with 3: "it holds data that this command cannot reproduce".
+
+**Cause.** The check that protects other files compared the header line as bytes.
+
+**Fix.** It ignores a UTF-8 byte order mark and a carriage return. A file with other columns or separators is still not replaced.
+
+**Test.** `test_bug_1079_*` in `testing/regressions`.
+
+**Cost** (counted). The check reads four more bytes.
