@@ -85,7 +85,7 @@ impl Client {
     /// The outcome of the order of which `receipt` records one signing.
     pub(crate) async fn resolve_receipt(&self, receipt: &ReceiptView) -> Result<TransactionOutcome, ClientError> {
         if !receipt.defers_to_reference() && !receipt.defers_to_hold() {
-            return Ok(TransactionOutcome::Executed(receipt.clone()));
+            return Ok(decide_signing(Action::Cancel, receipt));
         }
         let action = self.read_action(receipt).await?;
         let outcome = self.find_outcomes(&[Payment::new(receipt.from, receipt.reference, action)]).await?.remove(0);

@@ -7,7 +7,17 @@ from .coalescing import OWN_THREAD, Steps
 from .comparison import ResultComparator
 from .errors import QledgerError
 from .lookup import Evidence, PaymentIndex, Results, rank_result
-from .outcomes import Expired, Outcome, OutcomeUnknown, Refused, Rejected, Settled, build_unknown, decide_outcome
+from .outcomes import (
+    Cancelled,
+    Expired,
+    Outcome,
+    OutcomeUnknown,
+    Refused,
+    Rejected,
+    Settled,
+    build_unknown,
+    decide_outcome,
+)
 from .records import Receipt
 from .submission import REFUSALS, Tracker
 from .transactions import PaymentId
@@ -123,7 +133,7 @@ class OutcomeResolver:
 
     def resolve_receipt(self, receipt: Receipt) -> Outcome:
         """Return the outcome of the payment of which `receipt` records one signing."""
-        if outcome := convert_own_receipt(receipt):
-            return outcome
+        if not receipt.defers_to_hold() and (outcome := convert_own_receipt(receipt)):
+            return Cancelled(receipt) if receipt.kind == "cancel" else outcome
         transaction = self.comparator.read_transactions([receipt])[receipt.id]
-        return self._resolve_by_lookup([Tracker(receipt.id, transaction, True, True, receipt)])[0]
+        return self._find_outcomes([Tracker(receipt.id, transaction, True, True, receipt)])[0]

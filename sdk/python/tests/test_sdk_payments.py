@@ -94,6 +94,12 @@ def test_cancel_decides_a_payment_that_never_arrived(devnet: Devnet, client: Cli
     assert client.get_account(account).balance == 100
 
 
+def test_bug_1062_id_of_a_cancel_has_the_outcome_cancelled(devnet: Devnet, client: Client) -> None:
+    account, key = devnet.open_funded_account(100)
+    outcome = client.cancel_payment(key, account, uuid4())
+    assert isinstance(outcome, Cancelled) and client.wait_for_outcome(outcome.receipt.id) == outcome
+
+
 def test_bulks_are_paid_once(devnet: Devnet, client: Client) -> None:
     account, key = devnet.open_funded_account(10_000)
     payments = [Payment(account, UUID(int=max(1, index)), Transfer(2, 1)) for index in range(5001)]

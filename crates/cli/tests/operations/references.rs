@@ -112,6 +112,16 @@ async fn other_bytes_of_one_payment_never_read_as_unpaid() {
 }
 
 #[tokio::test]
+async fn test_bug_1062_id_of_a_cancel_has_the_outcome_cancelled() {
+    let workspace = Workspace::create();
+    let devnet = workspace.start_devnet();
+    let client = build_client(&devnet);
+    let outcome = client.cancel_payment(&build_payment(1, 5), Arc::new(TestKey::new(1))).await;
+    let TransactionOutcome::Cancelled(receipt) = &outcome else { panic!("{outcome:?}") };
+    assert_eq!(client.get_transaction(&receipt.id).await.unwrap(), outcome);
+}
+
+#[tokio::test]
 async fn resend_of_an_expired_payment_cancels_it() {
     let workspace = Workspace::create();
     let devnet = workspace.start_devnet_with_rules(Some(Rules::default()));

@@ -1,0 +1,13 @@
+# Bug 1062: The id of a cancel is reported as settled
+
+Found by a model tester.
+
+**How it showed.** `wait_for_outcome` returned `Settled` for the `transaction_id` of a row that `pay --cancel` had cancelled.
+
+**Cause.** `resolve_receipt` returned a conclusive receipt without applying K18. The Rust client's `get_transaction` had the same shortcut.
+
+**Fix.** Both give `Cancelled`. For the cancel of a post or void that its hold names, the SDK now looks up the hold's release, as the Rust client did.
+
+**Tests.** `test_bug_1062_*` in `sdk/python/tests/test_sdk_payments.py` and `crates/cli/tests/operations/references.rs`.
+
+**Cost** (counted). No further request, except for that lookup.
