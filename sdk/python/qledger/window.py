@@ -75,7 +75,7 @@ class PaymentWindow:
         """Return for each time the height of a verified header at least CLOCK_MARGIN_MS before it, or else 0."""
         heights: dict[int, int] = {}
         head, window_ms = self._chain.head, self._chain.get_max_lifetime_ms()
-        max_age_ms = min(CLOCK_MARGIN_MS, window_ms * MAX_HEADER_AGE_FRACTION)
+        max_age_ms = self._get_max_sample_age_ms()
         # Orders within `max_age_ms` share one read. An older height would need history that a node may have pruned.
         reads: list[SampleRead] = []
         for created_at_ms in sorted(creation_times_ms):
@@ -109,6 +109,9 @@ class PaymentWindow:
             with suppress(ApiError, UnavailableError):
                 self._insert_sample(self._session.run_call(READ, attempt, max_timeout_s=self._session.timeout_s / 4))
 
+    def _get_max_sample_age_ms(self) -> float:
+        return min(CLOCK_MARGIN_MS, self._chain.get_max_lifetime_ms() * MAX_HEADER_AGE_FRACTION)
+
     def _find_sample(self, time_ms: int) -> tuple[int, int]:
         index = bisect_right(samples := self._samples, (time_ms, 1 << 64))
         return samples[index - 1] if index else (self._chain.genesis_header.time_ms, 0)
@@ -138,4 +141,8 @@ class PaymentWindow:
         height = node.fetch_json("height", {"time_ms": time_ms}, HeightView).height
         if (header := self._session.headers.fetch_header(node, height)).time_ms > time_ms:
             raise VerificationError(f"block {height} has time_ms {header.time_ms}, expected at most {time_ms}")
+        # A low bound can need pruned history. A header as recent as an accepted sample saves this round trip.
+        is_old = time_ms - header.time_ms > self._get_max_sample_age_ms()
+        if is_old and self._session.headers.fetch_header(node, height + 1).time_ms <= time_ms:
+            raise VerificationError(f"block {height} is not the last one at time_ms {time_ms}")
         return header
