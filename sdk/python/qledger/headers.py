@@ -8,6 +8,7 @@ from functools import partial
 from .chain import MAX_REQUIRED_LINK_LENGTH, VerifiedChain, VerifiedHeader, check_same_block
 from .errors import NODE_ERRORS, ApiError, VerificationError, WrongChainError
 from .hedging import MAX_FANOUT, READ, Call
+from .latency import HEDGE_MARGIN_S
 from .locks import KeyedLocks
 from .nodes import STALL_TIMEOUT_S, NodeSet
 from .schema import BlockView, CertifiedHeader, NodeStatus, TransitionPage
@@ -123,18 +124,30 @@ class HeaderReader:
 
     def _fetch_hash_chain(self, node: Node, parent_height: int, trusted_height: int) -> None:
         """Cache the headers from `trusted_height` down to the child of `parent_height`."""
-        for highest in range(trusted_height, parent_height, -1):
-            while not self.chain.get_header(highest):
+        heights, fetch_duration_s = range(trusted_height, parent_height, -1), 0.0
+        for offset in range(0, len(heights), LINK_WINDOW_SIZE):
+            window = heights[offset : offset + LINK_WINDOW_SIZE]
+            while self._list_missing_heights(window):
                 node.check_call_is_open()
-                # Concurrent calls share a window. In each stall timeout one of them can bypass a slow node.
+                expected_duration_s = fetch_duration_s or self.nodes.health[node.url].timing.round_trip_s
+                wait_timeout_s = min(STALL_TIMEOUT_S, 2 * expected_duration_s + HEDGE_MARGIN_S)
+                # Concurrent calls at one node share a window. In each stall timeout one can bypass a stalled request.
                 period = time.monotonic() // STALL_TIMEOUT_S
-                with self._fetch_locks.try_lock(period, STALL_TIMEOUT_S) as is_locked:
-                    if is_locked and not self.chain.get_header(highest):
-                        self._fetch_links(node, range(highest, parent_height, -1)[:LINK_WINDOW_SIZE], trusted_height)
-                        break
+                with self._fetch_locks.try_lock(("node", node.url, period), STALL_TIMEOUT_S) as is_locked:
+                    if not is_locked:
+                        continue
+                    # After `wait_timeout_s`, the holder's node is slower than this one, which fetches the window too.
+                    with self._fetch_locks.try_lock(("window", window.start), wait_timeout_s):
+                        if missing := self._list_missing_heights(window):
+                            start_time = time.monotonic()
+                            self._fetch_links(node, missing, trusted_height)
+                            fetch_duration_s = time.monotonic() - start_time
+                    break
 
-    def _fetch_links(self, node: Node, heights: range, trusted_height: int) -> None:
-        missing = [height for height in heights if not self.chain.get_header(height)]
+    def _list_missing_heights(self, heights: range) -> list[int]:
+        return [height for height in heights if not self.chain.get_header(height)]
+
+    def _fetch_links(self, node: Node, missing: list[int], trusted_height: int) -> None:
         for future in [self.nodes.workers.submit_task(partial(fetch_certified, node, height)) for height in missing]:
             self._insert_link(node, future.result(), trusted_height)
 

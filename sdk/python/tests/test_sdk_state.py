@@ -17,6 +17,7 @@ from mock_network import SHORT_TIMEOUT_S, HttpResponse, MockChain, Network, Requ
 from qledger import ApiError, BlockEnd, ConflictError, Cursor, Settled, StateError, UnavailableError, WrongChainError
 from qledger.files import replace_files_if, try_shared_lock
 from qledger.hedging import Call
+from qledger.transport import Node
 
 
 def append_blocks(chain: MockChain, block_count: int) -> MockChain:
@@ -258,6 +259,33 @@ def test_headers_are_requested_concurrently(network: Network, has_rotation: bool
     else:
         assert next(client.stream_receipts(cursor=Cursor(1))) == BlockEnd(1)
     assert has_concurrent_requests.is_set()
+
+
+def test_bug_1078_slow_node_does_not_delay_the_hash_chain(network: Network, monkeypatch: pytest.MonkeyPatch) -> None:
+    # Only the healthy node's round trip can then end its wait for the slow node's window.
+    monkeypatch.setattr("qledger.headers.STALL_TIMEOUT_S", 1e6)
+    append_blocks(network.chain, 100).rotate_keys()
+    append_blocks(network.chain, 3)
+    is_requested, is_released = threading.Event(), threading.Event()
+
+    def delay_header(request: Request) -> object:
+        if request.path == "blocks/90":
+            is_requested.set()
+            is_released.wait(60)
+        return network.honest_handler(request)
+
+    client = network.create_client(delay_header, network.honest_handler)
+    client.get_latest_header()
+    session = client._components.session
+    slow_node, healthy_node = (Node(session.nodes.http, node.url, 60, time.monotonic() + 60) for node in network.nodes)
+    session.nodes.health[healthy_node.url].timing.record_round_trip(0.01)
+    with ThreadPoolExecutor() as executor:
+        try:
+            executor.submit(session.headers.fetch_header, slow_node, 1)
+            assert is_requested.wait(20)
+            assert executor.submit(session.headers.fetch_header, healthy_node, 1).result(20).height == 1
+        finally:
+            is_released.set()
 
 
 def test_bug_519_hash_chain_replaces_a_missing_witness(network: Network, monkeypatch: pytest.MonkeyPatch) -> None:
