@@ -2,6 +2,7 @@
 
 mod attempt;
 mod batch;
+mod equivalent_ids;
 mod generations;
 mod input;
 mod journal;

@@ -9,6 +9,7 @@ use qledger_types::Height;
 
 use super::attempt::Attempt;
 use super::batch::{MAX_GENERATIONS, Order, RowId, build_alias_search, compute_file_deadline};
+use super::equivalent_ids::check_new_batch_id;
 use super::journal::Entry;
 use super::labels::UNVERIFIED_LABEL;
 use super::matching::list_removed_attempts;
@@ -60,10 +61,15 @@ impl Sender {
         let orders = Vec::from_iter(journaled.chain(candidates.iter().map(|(order, _)| *order)));
         // Each copy of a journal of version 1 has the same markers, and may lack transactions of another copy.
         if has_version_1_rows || !has_marker {
-            mark_unknown(self.check_version_1_history(&orders).await)?;
+            let rows = orders.iter().map(|order| order.row).collect();
+            mark_unknown(self.check_version_1_history(rows, !self.arguments.cancel).await)?;
         }
         if !has_marker {
             mark_unknown(self.check_unmarked_senders().await)?;
+            mark_unknown(self.check_equivalent_ids(&registration).await)?;
+        }
+        if !is_known_batch && !has_version_1_rows {
+            mark_unknown(check_new_batch_id(&self.batch_id))?;
         }
         if !self.arguments.cancel && orders.iter().any(|order| order.generation > 0) {
             mark_unknown(self.check_unrecorded_rows(&registration, false).await)?;
@@ -129,6 +135,10 @@ impl Sender {
         if !rejected_rows.is_empty() {
             self.client.get_linearizable_height().await?;
             self.find_new_orders(LookupPurpose::Report).await?;
+            let (_, has_version_1_rows) = self.build_registration();
+            if has_version_1_rows {
+                self.check_version_1_history(rejected_rows.clone(), true).await?;
+            }
         }
         if self.has_added_row(rejected_rows.into_iter()) {
             self.find_next_version(&self.build_registration().0, LookupPurpose::Report).await?;

@@ -25,7 +25,7 @@ const BLOCKS_PER_PROGRESS_LINE: Height = 4096;
 
 /// Earlier releases refuse a genesis of rule version 3. After an upgrade, nodes refuse them only by their request
 /// headers, which a proxy can change.
-fn allows_earlier_releases(window: &PaymentWindow) -> bool {
+pub fn allows_earlier_releases(window: &PaymentWindow) -> bool {
     window.rule_version < 3 || window.last_unprotected_height > 0
 }
 

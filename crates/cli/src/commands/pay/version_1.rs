@@ -10,7 +10,8 @@ use qledger_schema::ReceiptView;
 use qledger_types::{AccountId, MAX_LIFETIME, TransactionKind};
 
 use super::attempt::Attempt;
-use super::batch::{Order, build_alias_search};
+use super::batch::{Order, RowId, build_alias_search};
+use super::matching::map_current_attempts;
 use super::sender::{MAX_CONCURRENT_CHUNKS, Sender};
 use super::unrecorded::MAX_CONCURRENT_SEARCHES;
 
@@ -50,8 +51,10 @@ impl Sender {
             .map(drop)
     }
 
-    /// Fails if a run with another journal may have paid one of `orders` before the upgrade (K23).
-    pub async fn check_version_1_history(&self, orders: &[Order]) -> Result<()> {
+    /// Fails if a run with another journal may have paid one of `rows` before the upgrade (K23).
+    ///
+    /// `includes_originals` adds the journal's rows that the file lacks, because each of `rows` may be their correction.
+    pub async fn check_version_1_history(&self, mut rows: Vec<RowId>, includes_originals: bool) -> Result<()> {
         let (bound, upgrade_height) = (self.get_bound().await?.unwrap_or(0), self.client.get_window()?.upgrade_height);
         if bound >= upgrade_height {
             return Ok(());
@@ -64,9 +67,15 @@ impl Sender {
         let journaled_ids: HashSet<_> = (self.journal.lock().get_attempts().iter())
             .filter_map(|attempt| Some(attempt.get_transaction()?.body.compute_id(&self.client.get_chain_id())))
             .collect();
+        if includes_originals && !rows.is_empty() {
+            // Also those that a marker has closed: it excludes no transfer of version 1.
+            let file_rows: HashSet<_> = self.get_rows().iter().copied().collect();
+            let journaled_rows = map_current_attempts(self.journal.lock().get_attempts()).into_keys();
+            rows.extend(journaled_rows.filter(|row| !file_rows.contains(row)));
+        }
         let mut rows_by_sender = BTreeMap::<AccountId, HashSet<_>>::new();
-        for order in orders {
-            rows_by_sender.entry(order.row.from).or_default().insert((Some(order.row.to), order.row.amount));
+        for row in rows {
+            rows_by_sender.entry(row.from).or_default().insert((Some(row.to), row.amount));
         }
         let journaled_ids = &journaled_ids;
         let search_statement = |(from, rows): (AccountId, HashSet<_>)| async move {
@@ -87,8 +96,8 @@ impl Sender {
             if let Some(ReceiptView { from, to: Some(to), amount, height, .. }) = payment.context(message)? {
                 bail!(
                     "this batch may have been paid under rule version 1: account {from} paid {} to account {to} in \
-                     block {height}. Continue that batch with its --journal. If this one was created after the upgrade \
-                     in block {upgrade_height}, give its --created-at",
+                     block {height}. Continue that batch with its latest --journal. If this one was created after \
+                     that block, give its --created-at",
                     amount.0
                 );
             }

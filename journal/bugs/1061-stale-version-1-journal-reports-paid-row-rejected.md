@@ -1,0 +1,18 @@
+# Bug 1061: A stale journal of rule version 1 reports a paid row as rejected
+
+Found by a model tester.
+
+**How it showed.** Under rule version 1 a row was rejected, the journal was backed up, and a retry settled. After the upgrade, `pay` with the backup
+reported `rejected`, and then paid the row's correction too.
+
+**Cause.** That retry had a random reference, so only the statement search of K23 finds it. The search covered only the rows that a run signed.
+
+**Fix.** It also covers the rows that are to be reported as rejected, and the journal's rows that the file lacks. Those include rows that a marker has closed,
+because `--cancel` on the corrected file closes the original. A match gives `unknown`, and nothing is paid.
+
+**Test.** `test_bug_1061_*` in `testing/regressions`, with a control that has no retry.
+
+**Cost** (counted). A run with a rejected row and a journal of version 1 searches each such sender's statement once more. An unrelated transfer of version 1 with the same
+three fields also gives `unknown`, unless `--created-at` excludes it.
+
+**Limit.** If the other copy paid a *correction* under rule version 1, no field links that transfer to the row, and the search does not find it.

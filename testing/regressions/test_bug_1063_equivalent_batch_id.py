@@ -1,0 +1,55 @@
+"""Batch ids that are displayed alike must not each pay a file."""
+
+import struct
+
+from cluster import Cluster
+from cluster_clients import create_client, create_genesis_sender
+from qledger import Payment, Rejected, Settled, Transfer
+from qledger.commitments import compute_hash
+
+BATCH_ID, AMOUNT = "L\u00f6hne 2027-01", 1250
+DECOMPOSED_ID = "Lo\u0308hne 2027-01"
+
+
+def pay_batch(cluster, machine, batch_id):
+    (cluster.directory / f"{machine}.csv").write_text(f"from,to,amount\n1,7,{AMOUNT}\n")
+    result = cluster.try_command(f"pay {machine}.csv --total={AMOUNT} --batch-id", batch_id, machine=machine)
+    return result.returncode, "is ambiguous" in result.stderr
+
+
+def pay_as_earlier_release(cluster, batch_id):
+    """Send the row with the reference of K22, after a marker in the older form of K23."""
+    encoded_id = struct.pack("<I", len(batch_id.encode())) + batch_id.encode()
+    row_id = struct.pack("<IIQI", 1, 7, AMOUNT, 0)
+    digest = int.from_bytes(compute_hash(0x33, struct.pack("<I", 1) + row_id + b"\0")[:8], "little")
+    marker = Payment(1, compute_hash(0x32, encoded_id)[:16], Transfer(1, digest))
+    row = Payment(1, compute_hash(0x31, encoded_id + row_id + bytes(4))[:16], Transfer(7, AMOUNT))
+    client, key = create_client(cluster), create_genesis_sender(cluster, 1).key
+    assert [type(client.send_payment(key, payment)) for payment in (marker, row)] == [Rejected, Settled]
+
+
+def test_bug_1063_equivalent_batch_id_is_refused():
+    with Cluster() as cluster:
+        cluster.start_network()
+        initial_balance = cluster.get_balance(7)
+        assert pay_batch(cluster, "a", BATCH_ID) == (0, False)
+        equivalent_ids = [DECOMPOSED_ID, f"\ufeff{BATCH_ID}", f"{BATCH_ID}\u200b"]
+        equivalent_ids += [BATCH_ID.replace(" ", "\u00a0"), BATCH_ID.replace("-", "\u2011")]
+        results = {pay_batch(cluster, machine, batch_id) for batch_id in equivalent_ids for machine in "ab"}
+        assert pay_batch(cluster, "b", BATCH_ID) == (0, False)
+        assert (results, cluster.get_balance(7) - initial_balance) == ({(3, True)}, AMOUNT)
+
+
+def test_bug_1063_batch_of_an_earlier_release_keeps_its_exact_id():
+    with Cluster("--rule-version=2") as cluster:
+        cluster.start_network()
+        initial_balance = cluster.get_balance(7)
+        typed_ids = {DECOMPOSED_ID: BATCH_ID, "\ufeffpayroll-01": "payroll-01", "payroll\u00a002": "payroll 02"}
+        for used_id in typed_ids:
+            pay_as_earlier_release(cluster, used_id)
+        cluster.record_change("upgrade")
+        cluster.wait_for_blocks(0, 3)
+        for index, (used_id, typed_id) in enumerate(typed_ids.items()):
+            results = [pay_batch(cluster, f"copy-{index}", batch_id) for batch_id in (typed_id, used_id, typed_id)]
+            assert results == [(3, True), (0, False), (3, True)]
+        assert cluster.get_balance(7) - initial_balance == len(typed_ids) * AMOUNT
