@@ -444,6 +444,9 @@ impl Mempool {
         if context.validator.is_some_and(|own| find_key(own) != Some(context.public_key)) {
             self.refusal_end_ms = context.now.monotonic_ms.saturating_add(KEY_CHANGE_REFUSAL_MS);
         }
+        if let Some(duration_ms) = self.isolation.record_finalization(context, outbox) {
+            self.record_own_return(context, duration_ms);
+        }
         self.forwarder.forget_finalized(&self.lanes);
         self.fetches.select_block(None, &[]);
         self.next_proposer = predict_next_proposer(context);
@@ -477,12 +480,8 @@ impl Mempool {
         {
             self.forwarder.avoid_lane(context, id, RECONNECTION_MS);
         }
-        if let Some((duration_ms, lane)) =
-            self.isolation.record_connection(context, outbox, peer).zip(context.validator)
-        {
-            self.cuts.record_return(context, lane, duration_ms);
-            // Blocks may omit the forwards that are in other returning lanes.
-            self.forwarder.catch_up_end_ms = context.now.monotonic_ms.saturating_add(duration_ms);
+        if let Some(duration_ms) = self.isolation.record_connection(context, outbox, peer) {
+            self.record_own_return(context, duration_ms);
         }
         let peer_lane = context.peers.get_validator_id(&peer).and_then(|id| self.lanes.get_lane(id));
         if let Some(lane) = peer_lane.filter(|lane| lane.get_head() != lane.get_finalized()) {
@@ -492,6 +491,13 @@ impl Mempool {
         if !report.is_empty() {
             outbox.send_message(peer, Message::Lane(LaneMessage::QuotaReport(report)));
         }
+    }
+
+    fn record_own_return(&mut self, context: &Context, duration_ms: u64) {
+        let Some(lane) = context.validator else { return };
+        self.cuts.record_return(context, lane, duration_ms);
+        // Blocks may omit the forwards that are in other returning lanes.
+        self.forwarder.catch_up_end_ms = context.now.monotonic_ms.saturating_add(duration_ms);
     }
 
     pub fn record_disconnection(&mut self, context: &Context) {

@@ -14,6 +14,8 @@ use crate::outbox::Outbox;
 
 /// 46 MB. Further intake is sealed.
 const MAX_DEFERRED_COUNT: u64 = 1 << 18;
+/// One block may have been in flight at the disconnection. Another shows that a peer reaches a quorum.
+const RELAYED_BLOCK_COUNT: u64 = 2;
 /// The time in which the remaining peers reconnect.
 const RELEASE_DELAY_MS: u64 = 1000;
 /// Keeps the batches few, although a whole region seals at once.
@@ -26,16 +28,24 @@ const FETCH_ALLOWANCE_MS: u64 = 8000;
 pub(super) const MAX_RETURN_MS: u64 = RELEASE_DELAY_MS + MAX_RELEASE_MS + FETCH_ALLOWANCE_MS;
 
 /// Whether the validators that this one does not reach may be finalizing blocks.
-fn is_isolated(context: &Context) -> bool {
+fn has_few_peers(context: &Context) -> bool {
     let membership = context.get_membership();
     let connected_ids = context.peers.list_validators().map(|(_, id, _)| id).chain(context.validator);
     context.validator.is_some()
         && !is_at_least_one_third(membership.sum_validator_stakes(connected_ids), membership.sum_stake())
 }
 
+fn build_return_message(duration_ms: u64) -> Message {
+    Message::Lane(LaneMessage::Returning { duration_ms: duration_ms as u32 })
+}
+
 #[derive(Default)]
 pub(super) struct Isolation {
     is_isolated: bool,
+    /// Since the start of the isolation.
+    finalized_count: u64,
+    /// The peers are few, but blocks have arrived through them.
+    has_relay: bool,
     deferred: SealQueue,
     /// When `deferred` was last empty.
     deferral_start_ms: u64,
@@ -63,23 +73,44 @@ impl Isolation {
     }
 
     pub fn record_disconnection(&mut self, context: &Context) {
-        self.is_isolated = is_isolated(context);
+        if !self.is_isolated {
+            self.finalized_count = 0;
+        }
+        // Otherwise an observer that keeps reconnecting would restart the deferral each time.
+        self.has_relay &= context.peers.list_validators().next().is_some();
+        self.is_isolated = !self.has_relay && has_few_peers(context);
+    }
+
+    /// Ends an isolation through which blocks arrive, and then returns the duration of the return.
+    pub fn record_finalization(&mut self, context: &Context, outbox: &mut Outbox) -> Option<u64> {
+        self.finalized_count = self.finalized_count.saturating_add(1);
+        if !self.is_isolated || self.finalized_count < RELAYED_BLOCK_COUNT {
+            return None;
+        }
+        (self.is_isolated, self.has_relay) = (false, has_few_peers(context));
+        self.schedule_return(context.now.monotonic_ms);
+        let duration_ms = self.return_end_ms.saturating_sub(context.now.monotonic_ms);
+        outbox.broadcast_message(build_return_message(duration_ms));
+        Some(duration_ms)
+    }
+
+    fn schedule_return(&mut self, now_ms: u64) {
+        let deferral_ms = if self.deferred.get_count() > 0 { now_ms.saturating_sub(self.deferral_start_ms) } else { 0 };
+        let start_ms = now_ms.saturating_add(RELEASE_DELAY_MS);
+        self.release_period_ms = start_ms..start_ms.saturating_add(MAX_RELEASE_MS.min(deferral_ms / RELEASE_SPEEDUP));
+        self.return_end_ms = self.release_period_ms.end.saturating_add(FETCH_ALLOWANCE_MS);
     }
 
     /// Tells `peer` of this validator's return, and returns its remaining duration, if one is in progress.
     pub fn record_connection(&mut self, context: &Context, outbox: &mut Outbox, peer: PublicKey) -> Option<u64> {
         let (now_ms, was_isolated) = (context.now.monotonic_ms, self.is_isolated);
         if was_isolated {
-            let deferral_ms =
-                if self.deferred.get_count() > 0 { now_ms.saturating_sub(self.deferral_start_ms) } else { 0 };
-            let start_ms = now_ms.saturating_add(RELEASE_DELAY_MS);
-            self.release_period_ms =
-                start_ms..start_ms.saturating_add(MAX_RELEASE_MS.min(deferral_ms / RELEASE_SPEEDUP));
-            self.return_end_ms = self.release_period_ms.end.saturating_add(FETCH_ALLOWANCE_MS);
-            self.is_isolated = is_isolated(context);
+            self.schedule_return(now_ms);
+            self.is_isolated = has_few_peers(context);
         }
+        self.has_relay = self.has_relay && has_few_peers(context);
         let duration_ms = self.return_end_ms.checked_sub(now_ms).filter(|duration_ms| *duration_ms > 0)?;
-        let message = Message::Lane(LaneMessage::Returning { duration_ms: duration_ms as u32 });
+        let message = build_return_message(duration_ms);
         if was_isolated && !self.is_isolated {
             // The own region was never disconnected.
             outbox.broadcast_message(message);
@@ -109,7 +140,7 @@ impl Isolation {
         let (now_ms, mut release_count) = (context.now.monotonic_ms, self.deferred.get_count());
         if self.count_held() > 0 && !sealer.is_closing() && context.validator.is_some() {
             // A new membership can end an isolation without a connection.
-            self.is_isolated = self.is_isolated && is_isolated(context);
+            self.is_isolated = self.is_isolated && has_few_peers(context);
             if self.is_isolated || !outbox.timers.poll_timer(Timer::Forward, self.next_release_ms) {
                 return;
             }

@@ -207,6 +207,22 @@ fn membership_change_that_ends_an_isolation_releases_the_intake() {
 }
 
 #[test]
+fn test_bug_1073_second_relayed_block_ends_the_deferral_despite_further_disconnections() {
+    let mut fixture = boot_entry_node(VALIDATOR_COUNT);
+    let far_keys = (1..VALIDATOR_COUNT).filter(|id| id % 4 > 0).map(get_validator_key);
+    far_keys.for_each(|key| fixture.deliver_event(Event::PeerDisconnected(key)));
+    fixture.peer_ids.sort_by_key(|id| id % 4);
+    let sealed_counts = [52, 56, 60].map(|near_id| {
+        fixture.deliver_event(Event::Intake(build_transactions(10)));
+        fixture.fetch_block(build_block(&fixture.tip, 0, fixture.now.unix_ms, Body::default()));
+        fixture.deliver_event(Event::PeerDisconnected(get_validator_key(near_id)));
+        fixture.advance_time(2000);
+        take_routed(&mut fixture).sealed_count
+    });
+    assert_eq!(sealed_counts, [0, 20, 10]);
+}
+
+#[test]
 fn finalized_forward_is_not_repeated() {
     let mut fixture = boot_entry_node(VALIDATOR_COUNT);
     let lane = submit_and_forward(&mut fixture);
