@@ -142,6 +142,7 @@ tests:
       - { series: 'qledger_isolated{instance="isolated"}', values: "0x4 1x15" }
       - { series: 'qledger_executor_failures_total{instance="crashed"}', values: "0x9 1x10" }
       - { series: 'qledger_executor{instance="contradicted",role="cross_check",state="contradicted"}', values: "_x5 1x15" }
+      - { series: 'qledger_executor_slow{instance="slow",implementation="flat"}', values: "_x5 1x15" }
       - { series: 'qledger_validator{instance="unregistered"}', values: "1x4 0x15" }
       - { series: 'qledger_voting{instance="unregistered"}', values: "1x4 0x15" }
       - { series: 'qledger_validator{instance="observer"}', values: "0x20" }
@@ -159,6 +160,7 @@ tests:
           - { labels: '{alertname="QledgerIsolated",instance="isolated"}', value: 1 }
           - { labels: '{alertname="QledgerExecutorFailed",instance="crashed"}', value: 1 }
           - { labels: '{alertname="QledgerExecutorFailed",instance="contradicted"}', value: 1 }
+          - { labels: '{alertname="QledgerExecutorSlow",instance="slow"}', value: 1 }
           - { labels: '{alertname="QledgerNotVoting",instance="unregistered"}', value: 1 }
           - { labels: '{alertname="QledgerClockOffset",instance="behind"}', value: 1 }
           - { labels: '{alertname="QledgerClockOffset",instance="ahead"}', value: 1 }

@@ -77,13 +77,19 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: An executor crashed, hung or contradicted a certificate. `qledger status` has the cause.
+      - alert: QledgerExecutorSlow
+        expr: qledger_executor_slow == 1
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: Executor {{ $labels.implementation }} is slower than the block interval. Swap it if qledger_executor_seconds shows a faster one.
       # The offset includes the time from proposal to finality. The median ignores single proposers with a wrong clock.
       - alert: QledgerClockOffset
         expr: quantile_over_time(0.5, qledger_clock_offset_seconds[5m]) < -0.1 or quantile_over_time(0.5, qledger_clock_offset_seconds[5m]) > 2
         for: 5m
         labels: { severity: warning }
         annotations:
-          summary: This node's clock is {{ $value | printf "%+.1f" }} s from the proposers' clocks. Check NTP.
+          summary: This node's clock is {{ $value | printf "%+.1f" }} s from the proposers' clocks. Check NTP, unless QledgerExecutorSlow fires on a validator.
       # The hourly minimum removes the rise and fall that checkpoints cause.
       - record: qledger:disk_full_days
         expr: >-

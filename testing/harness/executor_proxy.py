@@ -10,6 +10,7 @@ FRAME_HEADER = struct.Struct("<BQ")
 IMPORT_TYPE, EXECUTE_TYPES = 2, (8, 9)
 RESULT_BYTES = 96
 EXECUTION_DELAY_S = 0.1
+LONG_EXECUTION_DELAY_S = 1.5
 
 
 def forward_frames(program: str, fault_path: Path) -> None:
@@ -24,6 +25,8 @@ def forward_frames(program: str, fault_path: Path) -> None:
             return
         if frame_type in EXECUTE_TYPES and fault == "slow_execution":
             time.sleep(EXECUTION_DELAY_S)
+        if frame_type in EXECUTE_TYPES and fault == "long_execution":
+            time.sleep(LONG_EXECUTION_DELAY_S)
         child.stdin.write(header + payload)
         child.stdin.flush()
         header = child.stdout.read(FRAME_HEADER.size)

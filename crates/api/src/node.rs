@@ -45,6 +45,10 @@ pub trait NodeHandle: Send + Sync + 'static {
     fn confirm_read_height(&self) -> BoxFuture<Result<Height, String>>;
     /// Why the node needs a restart (replica loop stopped or stalled, disk failed). Public, through /health/live.
     fn get_failure(&self) -> Option<String>;
+    /// Names the primary executor if its recent blocks took longer than the block interval.
+    fn describe_slow_executor(&self) -> Option<String> {
+        None
+    }
     /// Whether uploads to the archive store have kept failing for minutes.
     fn is_archive_failing(&self) -> bool {
         false

@@ -87,6 +87,10 @@ impl NodeHandle for Node {
         failure.or_else(|| stall.map(describe_stall))
     }
 
+    fn describe_slow_executor(&self) -> Option<String> {
+        self.metrics.execution_times.describe_slow_primary(&*self.get_status()?)
+    }
+
     fn is_archive_failing(&self) -> bool {
         self.archive.as_ref().is_some_and(|archive| archive.history.is_failing())
     }

@@ -18,6 +18,7 @@ mod control_limiter;
 mod dependency_check;
 mod dispute_file;
 mod driver;
+mod execution_times;
 mod fork_file;
 mod handover;
 mod inbox;

@@ -9,6 +9,8 @@ use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::{Metric, Registry};
 use qledger_replica::Stage;
 
+use crate::execution_times::ExecutionTimes;
+
 const BUCKETS_SECONDS: [f64; 19] = [
     0.0001, 0.0003, 0.001, 0.003, 0.01, 0.02, 0.035, 0.05, 0.075, 0.1, 0.15, 0.2, 0.25, 0.35, 0.5, 1.0, 2.0, 5.0, 30.0,
 ];
@@ -25,6 +27,7 @@ pub struct Metrics {
     transfer_seconds: Histograms<Label>,
     step_seconds: Histograms<Label>,
     executor_seconds: Histograms<[(&'static str, String); 2]>,
+    pub execution_times: ExecutionTimes,
     pub finalized_transactions: Counter,
     pub verified_signatures: Counter,
     pub invalid_inputs: Counter,
@@ -92,6 +95,7 @@ impl Metrics {
             ),
             history_conflicts: register_metric(registry, "history_conflicts", "Conflicting certified histories seen"),
             failed_rounds: register_metric(registry, "failed_rounds", "Rounds that ended without a decision"),
+            execution_times: ExecutionTimes::default(),
             registry: root,
             start_time: Instant::now(),
             stall_end_time: Default::default(),
@@ -121,6 +125,9 @@ impl Metrics {
     pub fn record_executor_step(&self, implementation: &str, step: &str, duration: Duration) {
         let labels = [("implementation", implementation.into()), ("step", step.into())];
         self.executor_seconds.get_or_create(&labels).observe(duration.as_secs_f64());
+        if step == "execute" {
+            self.execution_times.record_sample(implementation, duration);
+        }
     }
 
     pub fn render_series(&self) -> String {

@@ -374,6 +374,7 @@ impl ReplicaSession {
         // The replica sends no `StopExecutor` for an executor that failed.
         self.workers.retain(|_, worker| worker.is_running());
         let (metrics, label) = (self.node.metrics.clone(), name.clone());
+        metrics.execution_times.reset_samples(&name);
         let options = WorkerOptions {
             executor,
             name,

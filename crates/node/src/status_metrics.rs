@@ -79,6 +79,11 @@ pub fn render_status(node: &Node) -> String {
         let is_resuming = node.metrics.stall_end_time.lock().is_some_and(|time| time.elapsed() < RESUMPTION_DURATION);
         add_assessment_gauges(&mut scrape, status, assessment, is_resuming);
         add_stake_gauges(&mut scrape, status, assessment);
+        let help = "1 while the primary executor is slower than the block interval";
+        let set_slow = scrape.add_family("executor_slow", help, ["implementation"]);
+        if let Some((name, _)) = node.metrics.execution_times.find_slow_primary(status) {
+            set_slow([name], 1.0);
+        }
         let key = node.key.get_public_key();
         let is_retired = status.membership.list_active().any(|(_, validator)| validator.former_keys.contains(&key));
         scrape.add_gauge(

@@ -129,6 +129,7 @@ impl Context {
                 let duration = self.node.get_ledger()?.get_payment_gap_duration()?;
                 (duration >= PAYMENT_GAP_DELAY).then(|| PAYMENT_GAP_MESSAGE.into())
             })
+            .or_else(|| self.node.describe_slow_executor())
     }
 
     /// A validator that cannot sign a batch would hold a submission until its key or signer returns.
