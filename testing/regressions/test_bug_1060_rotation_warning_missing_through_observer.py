@@ -2,7 +2,7 @@
 
 from cluster import Cluster
 from polling import wait_for_value
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 OBSERVER, READINESS_PATH = 4, "/v1/membership/readiness"
 
@@ -24,7 +24,6 @@ def rotate_through_observer(cluster, listing_indexes):
     return result.stderr
 
 
-@mark_known_bug(1060)
 def test_bug_1060_rotation_through_an_observer_prints_a_warning():
     with Cluster() as cluster:
         stderr = rotate_through_observer(cluster, [3])

@@ -49,6 +49,11 @@ impl NetworkArguments {
         }
     }
 
+    pub fn build_raw_clients(&self) -> Result<Vec<RawClient>> {
+        let options = self.build_connection_options()?;
+        self.list_urls()?.iter().map(|url| Ok(RawClient::new(url, &options)?)).collect()
+    }
+
     pub fn load_genesis(&self) -> Result<Genesis> {
         if let Some(path) = &self.genesis {
             return read_genesis(path);

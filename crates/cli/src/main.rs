@@ -3,6 +3,7 @@
 mod commands;
 mod connection;
 mod files;
+mod halt_report;
 mod output;
 mod output_file;
 mod payment_text;

@@ -94,12 +94,17 @@ pub fn check_readiness(
 
 /// Whether `ready_nodes` form a quorum now, but not after `rotation`, until a node with its new key votes.
 pub fn is_finality_paused_by_rotation(membership: &Membership, rotation: &Rotation, ready_nodes: &[ReadyNode]) -> bool {
+    Readiness::new(membership, ready_nodes).check_quorum().is_ok()
+        && !has_quorum_after_rotation(membership, rotation, ready_nodes)
+}
+
+/// Whether `ready_nodes` form a quorum after `rotation`.
+pub fn has_quorum_after_rotation(membership: &Membership, rotation: &Rotation, ready_nodes: &[ReadyNode]) -> bool {
     let mut next = membership.clone();
     if let Some(validator) = next.validators.get_mut(usize::from(rotation.validator)) {
         validator.entry.key = rotation.key;
     }
-    let has_quorum = |membership| Readiness::new(membership, ready_nodes).check_quorum().is_ok();
-    has_quorum(membership) && !has_quorum(&next)
+    Readiness::new(&next, ready_nodes).check_quorum().is_ok()
 }
 
 struct Readiness<'a> {

@@ -13,7 +13,7 @@ mod rules;
 mod schedule;
 
 pub use admission::{
-    AdmissionError, Authority, READINESS_POLL_INTERVAL, READINESS_TIMEOUT, check_readiness,
+    AdmissionError, Authority, READINESS_POLL_INTERVAL, READINESS_TIMEOUT, check_readiness, has_quorum_after_rotation,
     is_finality_paused_by_rotation,
 };
 pub use block::*;

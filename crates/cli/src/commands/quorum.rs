@@ -14,6 +14,7 @@ use qledger_types::{
 
 use super::devnet::parse_assignment;
 use crate::connection::{NetworkArguments, run_async};
+use crate::halt_report::fetch_halt_report;
 use crate::output::{format_share, print_json, print_line};
 
 const TIMEOUT: Duration = Duration::from_secs(10);
@@ -78,8 +79,10 @@ pub fn run_command(Command::Analyze(arguments): Command) -> Result<ExitCode> {
         Some(report) => VoterModel::new(&membership, &report.declarations, &report.swap_states),
         None => VoterModel::new(&membership, &[], &[]),
     };
-    let voters = report.map(|report| list_voters(&membership, report));
-    let mut live = voters.unwrap_or_else(|| membership.list_active().map(|(id, _)| id).collect());
+    let mut live = match &report {
+        Some(report) => list_voters(&membership, report),
+        None => Some(membership.list_active().map(|(id, _)| id).collect()),
+    };
     for name in &arguments.without {
         let has_name = |(_, validator): &(_, &Validator)| {
             let implementation = &membership.implementations[usize::from(validator.implementation)];
@@ -87,10 +90,12 @@ pub fn run_command(Command::Analyze(arguments): Command) -> Result<ExitCode> {
         };
         let selected: Vec<_> = membership.list_active().filter(has_name).map(|(id, _)| id).collect();
         ensure!(!selected.is_empty(), "--without names {name:?}, which is no validator, operator or implementation");
-        live.retain(|id| !selected.contains(id));
+        live.iter_mut().for_each(|live| live.retain(|id| !selected.contains(id)));
     }
-    let live_stake = live.iter().filter_map(|id| membership.get_active(*id)).map(|validator| validator.stake).sum();
-    let live_margin = model.compute_margin(&live);
+    let get_stake = |id: &ValidatorId| Some(membership.get_active(*id)?.stake);
+    let live_stake: Option<u64> = live.as_ref().map(|live| live.iter().filter_map(get_stake).sum());
+    let is_halted = report.as_ref().is_some_and(|report| report.is_halted);
+    let live_margin = live.map(|live| model.compute_margin(&live)).or(is_halted.then_some(0));
     if arguments.json {
         print_json(&serde_json::json!({
             "implementations": membership.implementations,
@@ -103,6 +108,11 @@ pub fn run_command(Command::Analyze(arguments): Command) -> Result<ExitCode> {
         return Ok(ExitCode::SUCCESS);
     }
     print_analysis(&membership);
+    let Some((live_stake, live_margin)) = live_stake.zip(live_margin) else {
+        let summary = if is_halted { "none: the chain is halted, and" } else { "unknown:" };
+        print_line!("live margin  {summary} no listed node knows which validators vote");
+        return Ok(ExitCode::SUCCESS);
+    };
     let [live_share, margin_share] = [live_stake, live_margin].map(|stake| format_share(stake, membership.sum_stake()));
     match live_margin {
         0 => print_line!("live margin  none: {live_share} of the stake is live, which is no quorum"),
@@ -121,23 +131,24 @@ fn load_validators(arguments: &Arguments) -> Result<(Membership, Option<HaltRepo
         ensure!(network.genesis.is_some(), "name the validators with --stake, --genesis, --node or --devnet");
         return Ok((network.load_genesis()?.build_membership(), None));
     }
-    let client = network.build_client(TIMEOUT)?;
+    let (client, nodes) = (network.build_client(TIMEOUT)?, network.build_raw_clients()?);
     run_async(async {
         let membership = Membership::clone(&*client.get_recent_membership().await?);
-        Ok((membership, Some(client.get_halt_report().await?)))
+        let report = fetch_halt_report(&client, &nodes, |report| list_voters(&membership, report).is_some()).await?;
+        Ok((membership, Some(report)))
     })
 }
 
-/// The available validators. During a halt, or from a node that cannot tell, those behind the leading result.
-fn list_voters(membership: &Membership, report: HaltReport) -> BTreeSet<ValidatorId> {
-    if !report.is_halted && report.margin_stake.is_some() {
-        let is_available =
-            |id: &ValidatorId| report.unavailable_operators.iter().all(|operator| !operator.validators.contains(id));
-        return membership.list_active().map(|(id, _)| id).filter(is_available).collect();
+/// The available validators, or during a halt those behind the leading result. `None` if the node cannot tell.
+fn list_voters(membership: &Membership, report: &HaltReport) -> Option<BTreeSet<ValidatorId>> {
+    report.margin_stake?;
+    if report.is_halted {
+        let leading = report.votes.results.iter().find(|support| support.result.is_some())?;
+        return Some(leading.validators.iter().copied().collect());
     }
-    let summaries = report.previous_votes.filter(|_| !report.is_halted).into_iter().chain([report.votes]);
-    let leading = summaries.filter_map(|votes| votes.results.into_iter().find(|support| support.result.is_some()));
-    leading.flat_map(|support| support.validators).collect()
+    let is_available =
+        |id: &ValidatorId| report.unavailable_operators.iter().all(|operator| !operator.validators.contains(id));
+    Some(membership.list_active().map(|(id, _)| id).filter(is_available).collect())
 }
 
 /// One validator per implementation.

@@ -9,7 +9,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use qledger_client::{ClientError, RawClient};
 use qledger_registry::{
-    AdmissionError, Authority, READINESS_POLL_INTERVAL, READINESS_TIMEOUT, check_readiness,
+    AdmissionError, Authority, READINESS_POLL_INTERVAL, READINESS_TIMEOUT, check_readiness, has_quorum_after_rotation,
     is_finality_paused_by_rotation,
 };
 use qledger_types::{Change, ChangeAction, Membership, ReadyNode, Rotation};
@@ -88,6 +88,12 @@ pub fn print_rotation_pause(membership: &Membership, rotation: &Rotation, ready_
              restarts with the new key. A new signer directory also needs `qledger node \
              rejoin` while another validator is down. To avoid the pause, first run a node with that key as an observer \
              of the node that gets the rotation",
+            rotation.validator
+        );
+    } else if !has_quorum_after_rotation(membership, rotation, ready_nodes) {
+        print_progress!(
+            "warning: no queried node reaches a quorum of ready validators, so it is unknown whether finality will wait \
+             for validator {} to restart with the new key",
             rotation.validator
         );
     }

@@ -17,10 +17,10 @@ use super::declaration::{build_next_declaration, is_recorded, read_declaration_f
 use super::effect::{Targets, check_quorum_remains, print_effect};
 use super::target::{TargetPolicy, select_validators};
 use super::{Arguments, find_implementation, report_swaps};
+use crate::halt_report::fetch_halt_report;
 use crate::output::{UNKNOWN_OUTCOME_STATUS, print_line, print_progress};
 
 const TIMEOUT: Duration = Duration::from_secs(30);
-const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
 const RESEND_INTERVAL: Duration = Duration::from_millis(500);
 
 pub async fn swap_through_api(arguments: &Arguments) -> Result<ExitCode> {
@@ -31,11 +31,10 @@ pub async fn swap_through_api(arguments: &Arguments) -> Result<ExitCode> {
     let presigned = arguments.declaration.as_deref().map(|path| read_declaration_file(path, chain_id)).transpose()?;
     ensure!(key.is_some() || presigned.is_some(), "--operator-key or --declaration is required");
 
-    let options = arguments.network.build_connection_options()?;
-    let urls = arguments.network.list_urls()?;
-    let nodes = urls.iter().map(|url| RawClient::new(url, &options)).collect::<Result<Vec<_>, _>>()?;
+    let nodes = arguments.network.build_raw_clients()?;
     // In this order, a swap that is recorded between the two requests is in both answers.
-    let (mut report, recorded) = (fetch_halt_report(&client, &nodes).await?, client.get_recent_membership().await?);
+    let (mut report, recorded) =
+        (fetch_halt_report(&client, &nodes, has_availability).await?, client.get_recent_membership().await?);
     add_confirmed_swaps(&mut report.declarations, &recorded, &arguments.confirmed_swaps);
     presigned.iter().try_for_each(|signed| verify_declaration(&recorded, &ChainVerifier(chain_id), signed))?;
     let states = &report.swap_states;
@@ -88,7 +87,7 @@ pub async fn swap_through_api(arguments: &Arguments) -> Result<ExitCode> {
     if unconfirmed.is_empty() {
         if let Some(unavailable) = unavailable {
             let fetch_view = async || {
-                let report = fetch_halt_report(&client, &nodes).await?;
+                let report = fetch_halt_report(&client, &nodes, has_availability).await?;
                 Ok((client.get_recent_membership().await?, report.declarations, report.swap_states))
             };
             check_for_conflict(&current, &unavailable, &targets, sent, fetch_view).await?;
@@ -117,22 +116,6 @@ fn add_confirmed_swaps(pending: &mut Vec<Declaration>, recorded: &Membership, co
 
 fn has_availability(report: &HaltReport) -> bool {
     report.is_halted || report.margin_stake.is_some()
-}
-
-/// Prefers the report of a node that knows which validators vote.
-async fn fetch_halt_report(client: &Client, nodes: &[RawClient]) -> Result<HaltReport> {
-    let first_report = client.get_halt_report().await?;
-    if has_availability(&first_report) {
-        return Ok(first_report);
-    }
-    let mut reports: FuturesUnordered<_> = nodes.iter().map(RawClient::get_halt).collect();
-    let deadline = tokio::time::Instant::now() + REPORT_TIMEOUT;
-    while let Ok(Some(report)) = tokio::time::timeout_at(deadline, reports.next()).await {
-        if let Some(report) = report.ok().filter(has_availability) {
-            return Ok(report);
-        }
-    }
-    Ok(first_report)
 }
 
 /// Returns the declarations that are neither in the halt report of one of `nodes` nor on chain after `TIMEOUT`.
