@@ -15,4 +15,7 @@ because `--cancel` on the corrected file closes the original. A match gives `unk
 **Cost** (counted). A run with a rejected row and a journal of version 1 searches each such sender's statement once more. An unrelated transfer of version 1 with the same
 three fields also gives `unknown`, unless `--created-at` excludes it.
 
-**Limit.** If the other copy paid a *correction* under rule version 1, no field links that transfer to the row, and the search does not find it.
+## Open
+
+If the other copy paid a *correction* under rule version 1, no field links that transfer to the row, and the search does not find it.
+`--retry-rejected` then pays the original too. `test_bug_1061_row_that_version_1_corrected_is_not_paid_again` is expected to fail.

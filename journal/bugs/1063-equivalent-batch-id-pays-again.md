@@ -17,5 +17,8 @@ The other inputs need no change: references, hashes and account ids accept only 
 
 **Cost** (counted). Unless the genesis has rule version 3, a new batch makes one more lookup, of 1 to 7 markers for each of at most 16 senders.
 
-**Limit.** The ledger has only hashes of ids. So only its journal reveals an earlier release's batch under a rarer form, such as one with a zero-width space.
+## Open
+
+The ledger has only hashes of ids. So only its journal reveals an earlier release's batch under a rarer form, such as one with a zero-width space.
 Similar letters of different scripts, and upper and lower case, remain different ids.
+In each case the file is paid again. The tests `test_bug_1063_*_is_not_paid_again` are expected to fail.

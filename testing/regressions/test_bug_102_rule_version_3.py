@@ -61,8 +61,8 @@ def force_into_block(cluster, transaction):
     wait_for_value(lambda: cluster.wait_for_json(0, path)["status"] == "settled")
 
 
-def sign_version_1(cluster, sender, reference):
-    body = sender.sign_transaction(cluster.get_height(), TRANSFER, reference=reference).data[:BODY_BYTES]
+def sign_version_1(cluster, sender, reference, transfer=TRANSFER):
+    body = sender.sign_transaction(cluster.get_height(), transfer, reference=reference).data[:BODY_BYTES]
     return sign_bulk(sender.chain_id, sender.key, [b"\1\1\0\0" + body[4:]])[0]
 
 

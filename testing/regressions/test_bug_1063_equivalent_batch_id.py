@@ -2,10 +2,13 @@
 
 import struct
 
+import pytest
+
 from cluster import Cluster
 from cluster_clients import create_client, create_genesis_sender
 from qledger import Payment, Rejected, Settled, Transfer
 from qledger.commitments import compute_hash
+from regression import check_regression, mark_known_bug
 
 BATCH_ID, AMOUNT = "L\u00f6hne 2027-01", 1250
 DECOMPOSED_ID = "Lo\u0308hne 2027-01"
@@ -53,3 +56,28 @@ def test_bug_1063_batch_of_an_earlier_release_keeps_its_exact_id():
             results = [pay_batch(cluster, f"copy-{index}", batch_id) for batch_id in (typed_id, used_id, typed_id)]
             assert results == [(3, True), (0, False), (3, True)]
         assert cluster.get_balance(7) - initial_balance == len(typed_ids) * AMOUNT
+
+
+@mark_known_bug(1063)
+def test_bug_1063_earlier_batch_with_a_zero_width_space_is_not_paid_again():
+    with Cluster("--rule-version=2") as cluster:
+        cluster.start_network()
+        initial_balance = cluster.get_balance(7)
+        pay_as_earlier_release(cluster, "payroll\u200b-01")
+        cluster.record_change("upgrade")
+        cluster.wait_for_blocks(0, 3)
+        pay_batch(cluster, "a", "payroll-01")
+        with check_regression():
+            assert cluster.get_balance(7) - initial_balance == AMOUNT
+
+
+@mark_known_bug(1063)
+@pytest.mark.parametrize("similar_id", ["p\u0430yroll-01", "Payroll-01"], ids=["cyrillic", "upper_case"])
+def test_bug_1063_id_with_a_similar_letter_is_not_paid_again(similar_id):
+    with Cluster() as cluster:
+        cluster.start_network()
+        initial_balance = cluster.get_balance(7)
+        assert pay_batch(cluster, "a", "payroll-01") == (0, False)
+        pay_batch(cluster, "b", similar_id)
+        with check_regression():
+            assert cluster.get_balance(7) - initial_balance == AMOUNT
