@@ -371,3 +371,12 @@ this change, the trace is identical until the first sync's result at 42.6 s, and
 231,600 new seeds pass, 29 of them with 320 validators. Those take up to 18 minutes and 6 GB each. Two further ranges of 6,000 were stopped without a result.
 An earlier sweep of about 140,000 on 1aac5fd failed twice: the seed above, and 40,092,996, in which a slow signer released a precommit for a block that had
 already lost (fixed in 7d1fdd7).
+
+## Seed 107,202,846: the check of C8 omitted the extension
+
+On e006388e a validator prevoted a block that was 10.7 s old, after an execution of 4.8 s. C8 permits `clock_tolerance_ms` plus the time since the proposal's arrival,
+up to the extension (C15). The product follows that rule, and the checker lacked the second term.
+
+The checker now adds it, from its own record of when it delivered the proposal to that process. It does so only after that process has left a failed round, and up to C15's limit.
+It does not model the extension's level. The seed passes, with one such prevote.
+`extension_covers_only_the_time_since_the_arrival_of_a_proposal` scripts the case. It fails if the product grants the whole extension regardless of the arrival (1 run).

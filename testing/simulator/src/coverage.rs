@@ -45,7 +45,7 @@ define_counters! {
     InvalidInputRejected, BlockFetched, StateInstalled,
     BatchesServed, BatchesDropped, BatchesResubmitted, IntakeForwarded,
     ForwardRefused, ForwardResubmitted, BatchRelayed, HeadersServed, TipsReported,
-    DuplicateSkipped, ProgressDespiteByzantine, ProgressDespiteBug, PrevoteBeyondClockTolerance,
+    DuplicateSkipped, ProgressDespiteByzantine, ProgressDespiteBug, PrevoteBeyondClockTolerance, PrevoteInExtension,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]

@@ -84,6 +84,7 @@ pub struct Process {
     pub boot_chain_height: Height,
     /// The proposal that this process named in each of its prevotes.
     pub named_proposals: FxHashMap<(Height, Round), Hash>,
+    pub proposal_arrivals: crate::vote_checker::ProposalArrivals,
     /// The process crashes instead of starting the effect after this many more.
     pub crash_countdown: Option<u32>,
     pub paused_inputs: Option<Vec<Input>>,
@@ -220,6 +221,7 @@ impl World {
             paused_inputs: None,
             relay_limiter: Default::default(),
             reads: Default::default(),
+            proposal_arrivals: Default::default(),
             fetched_state: None,
             tick_ms: u64::MAX,
         });
@@ -340,6 +342,9 @@ impl World {
         let now = self.read_clocks(node);
         let Some(process) = &mut self.nodes[node].process else { return Ok(()) };
         process.has_ready_executor |= matches!(event, Event::ExecutorReady(_));
+        if let Event::Message { message, .. } = &event {
+            process.proposal_arrivals.record_message(message, now.monotonic_ms);
+        }
         let effects = process.replica.step(now, event);
         self.finish_step(node, effects)
     }

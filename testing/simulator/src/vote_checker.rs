@@ -20,6 +20,34 @@ use crate::{Checked, Counter, require};
 const MAX_CLOCK_LEAD_MS: u64 = 250;
 /// More than the size of any simulated block adds to its permitted age.
 const MAX_WORK_MS: u64 = 50;
+/// From C15: the extension's limit is `clock_tolerance_ms`, at least this, plus 25 work allowances.
+const MIN_EXTENSION_LIMIT_MS: u64 = 5000;
+const MAX_EXTENSION_WORK_MS: u64 = 25 * MAX_WORK_MS;
+
+/// The inputs of one process that bound the extension in C8.
+#[derive(Default)]
+pub struct ProposalArrivals {
+    first_times_ms: FxHashMap<(Round, Hash), u64>,
+    /// The extension is 0 until then (C15).
+    has_failed_round: bool,
+}
+
+impl ProposalArrivals {
+    pub fn record_message(&mut self, message: &Message, now_ms: u64) {
+        if let Message::Proposal { proposal, .. }
+        | Message::Vote { proposal: Some(proposal), .. }
+        | Message::LateProposal(proposal) = message
+        {
+            self.first_times_ms.entry((proposal.round, proposal.block_hash)).or_insert(now_ms);
+        }
+    }
+
+    fn compute_max_extension_ms(&self, round: Round, block_hash: Hash, now_ms: u64, tolerance_ms: u64) -> u64 {
+        let limit_ms = tolerance_ms.max(MIN_EXTENSION_LIMIT_MS) + MAX_EXTENSION_WORK_MS;
+        let arrival_ms = self.first_times_ms.get(&(round, block_hash)).filter(|_| self.has_failed_round);
+        arrival_ms.map_or(0, |arrival_ms| (now_ms - arrival_ms).min(limit_ms))
+    }
+}
 
 #[derive(Default)]
 pub struct VoteChecker {
@@ -193,14 +221,15 @@ impl World {
     pub fn check_block_times(&mut self, node: NodeIndex, effects: &[Effect], unix_ms: u64) -> Checked {
         for effect in effects {
             match effect {
-                Effect::Broadcast(Message::Proposal { proposal, block, .. }) => {
+                Effect::Broadcast(message @ Message::Proposal { proposal, block, .. }) => {
                     self.record_block(proposal.block_hash, block);
+                    self.nodes[node].get_process().proposal_arrivals.record_message(message, self.now_ms);
                 }
-                Effect::Sign(request) => {
-                    if let Request::SignPrevote { vote, .. } = &**request {
-                        self.check_block_time(node, vote, unix_ms)?;
-                    }
-                }
+                Effect::Sign(request) => match &**request {
+                    Request::SignPrevote { vote, .. } => self.check_block_time(node, vote, unix_ms)?,
+                    Request::EnterRound(_) => self.nodes[node].get_process().proposal_arrivals.has_failed_round = true,
+                    _ => {}
+                },
                 _ => {}
             }
         }
@@ -213,15 +242,20 @@ impl World {
         };
         let (time_ms, parent) =
             (self.vote_checker.blocks[&value.block_hash].header.time_ms, self.checker.get_tip_at(height - 1));
-        let earliest_ms = unix_ms - self.scenario.settings.clock_tolerance_ms - MAX_WORK_MS;
+        let tolerance_ms = self.scenario.settings.clock_tolerance_ms;
+        let earliest_ms = unix_ms - tolerance_ms - MAX_WORK_MS;
         let is_timely = (earliest_ms..=(unix_ms + MAX_CLOCK_LEAD_MS).max(parent.time_ms + 1)).contains(&time_ms);
         // A repeated prevote was checked when it was first requested.
         if self.vote_checker.requested_prevotes.insert((*validator, *round, value.block_hash)) && !is_timely {
+            let arrivals = &self.nodes[node].get_process().proposal_arrivals;
+            let extension_ms = arrivals.compute_max_extension_ms(*round, value.block_hash, self.now_ms, tolerance_ms);
+            let has_quorum = self.vote_checker.has_block_quorum(&parent.registry.membership, value.block_hash);
             require!(
-                self.vote_checker.has_block_quorum(&parent.registry.membership, value.block_hash),
+                has_quorum || (earliest_ms - extension_ms..earliest_ms).contains(&time_ms),
                 "C8: node {node} prevoted a block with time {time_ms} and no prevote quorum at local time {unix_ms}"
             );
-            self.coverage.increment_count(Counter::PrevoteBeyondClockTolerance);
+            let counter = if has_quorum { Counter::PrevoteBeyondClockTolerance } else { Counter::PrevoteInExtension };
+            self.coverage.increment_count(counter);
         }
         Ok(())
     }

@@ -60,6 +60,21 @@ fn lagging_validator_catches_up_over_a_limited_link() {
     assert!(coverage.get_count(Counter::BlockFetched) >= 20, "{coverage:?}");
 }
 
+/// C8: a block passes `clock_tolerance_ms` during its execution with the first skew, and before its arrival with the second.
+#[test]
+fn extension_covers_only_the_time_since_the_arrival_of_a_proposal() {
+    for skew_ms in [7000, 12_000] {
+        let coverage = run_schedules(4, |scenario| {
+            (scenario.stakes, scenario.heal_ms) = (vec![(0, 62), (1, 20), (2, 18)], 120_000);
+            scenario.script = vec![
+                (3000, ScriptedFault::SetExecutionDelay { node: 2, delay_ms: 4800 }),
+                (3000, ScriptedFault::SetClocks { nodes: vec![2], skew_ms }),
+            ];
+        });
+        assert_eq!(coverage.get_count(Counter::PrevoteInExtension) > 0, skew_ms == 7000, "{skew_ms}: {coverage:?}");
+    }
+}
+
 /// Every quorum needs the three validators.
 #[test]
 fn test_bug_404_slow_executor_of_a_needed_validator_finishes_its_blocks() {
