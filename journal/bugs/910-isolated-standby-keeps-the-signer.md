@@ -16,18 +16,13 @@ The primary was then refused as busy, and the chain halted until the standby was
 
 **Cost.** While two nodes of one signer both reach no validator, they alternate every 10 s. The unreleased signer protocol changed.
 
-**Limits.** During the 10 s, the standby's status may blame its signer's record.
+**Limits.** A node that reaches some validator but cannot vote keeps the signer. During the 10 s, the standby's status may blame its signer's record.
 
 **Revised.** This rule caused [bug 925](925-mesh-outage-moves-signers-to-standbys.md), whose fix narrows it and ends the alternation.
 That reopened the case of an isolated standby that connects first after the signer's start.
 With the fix of bug 933, peers find a standby, so any node may now replace one that has reached no validator within 10 s of its admission.
 Two nodes that start before all their peers alternate, and the standby can end with the signer.
 
-**Partial isolation.** A standby that reached some validator, but no quorum, still kept the signer. Heartbeats now say whether the node's peers form a quorum.
-After 10 s, the node that last reached one may replace a node that reaches none and is not catching up. That direction is fixed, so an outage of other validators causes no alternation.
-Letting any node do so was rejected by argument: after every coordinated restart, about half of the early validators would run on their standbys.
-The test's case with two unreachable peers failed without this rule.
-Its cost (counted) is one quorum evaluation per heartbeat, and one failback if a failover occurs while other validators are down.
-
-**Open.** A node without a quorum keeps the signer if it connected first after the signer's start, shares its client key, or has lost a quorum that it once reached.
-The signer then has no evidence that the other node reaches more, and that node cannot authenticate to a peer to find out. An expected-failure test shows the first case.
+**Open.** A node that has reached some validator keeps the signer. Requiring a supermajority was rejected by argument: after every coordinated restart, about half of the early validators would run on their standbys.
+Returning the signer to the node that last reached a quorum (a7cdec08) caused [bug 1091](1091-partitioned-primary-reclaims-signer.md), and was reverted.
+The expected-failure tests also keep the peers from dialing the standby.

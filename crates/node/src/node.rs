@@ -7,9 +7,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result};
 use parking_lot::{Mutex, RwLock};
-use qledger_api::NodeHandle;
 use qledger_network::Network;
-use qledger_quorum::VoterModel;
 use qledger_replica::ReplicaStatus;
 use qledger_storage::{DataDirectory, Ledger};
 use qledger_types::{Genesis, Hash, Membership, PublicKey, SigningKey};
@@ -19,7 +17,7 @@ use crate::inbox::Inbox;
 use crate::logging::PeerLog;
 use crate::metrics::Metrics;
 use crate::programs::Programs;
-use crate::signer::{Connectivity, RemoteSigner};
+use crate::signer::RemoteSigner;
 use crate::verification::VerificationPool;
 use crate::{Config, Interceptor};
 
@@ -79,22 +77,6 @@ impl Node {
         let validator_count =
             self.get_status().map_or(self.genesis.validators.len(), |status| status.membership.list_active().count());
         validator_count > 1 && !self.network.get_peers().iter().any(|peer| peer.is_validator)
-    }
-
-    pub fn get_connectivity(&self) -> Connectivity {
-        if self.is_isolated() {
-            return Connectivity::Isolated;
-        }
-        let Some(status) = self.get_status() else { return Connectivity::CatchingUp };
-        let peer_ids = self.network.get_peers().into_iter().filter_map(|peer| status.membership.find_by_key(&peer.key));
-        let model = VoterModel::new(&status.membership, &status.declarations, &status.swap_states);
-        if model.assume_usable_programs().can_form_quorum(&peer_ids.chain(status.validator).collect()) {
-            Connectivity::Quorum
-        } else if status.network_height > status.finalized_height || self.get_sync_progress().is_some() {
-            Connectivity::CatchingUp
-        } else {
-            Connectivity::BelowQuorum
-        }
     }
 
     pub fn is_signer_disconnected(&self) -> bool {

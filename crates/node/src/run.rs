@@ -26,7 +26,7 @@ use crate::logging::{PeerLog, install_subscriber};
 use crate::metrics::Metrics;
 use crate::node::Node;
 use crate::programs::Programs;
-use crate::signer::{Connectivity, RemoteSigner};
+use crate::signer::RemoteSigner;
 use crate::state_sync::{close_ledger, has_unconfirmed_header, supervise_ledger};
 use crate::sync_server::SyncServer;
 use crate::thread_limit::check_thread_limit;
@@ -173,9 +173,7 @@ pub(crate) fn start_node(config: Config, interceptor: Arc<dyn Interceptor>) -> R
     if let Some(signer) = &node.remote_signer {
         let weak_node = Arc::downgrade(&node);
         signer.set_lacks_trusted_header(has_unconfirmed_header(&node)?);
-        signer.set_connectivity_check(move || {
-            weak_node.upgrade().map_or(Connectivity::Isolated, |node| node.get_connectivity())
-        });
+        signer.set_isolation_check(move || weak_node.upgrade().is_none_or(|node| node.is_isolated()));
         signer.set_loss_handler(build_signer_loss_handler(Arc::downgrade(&node)));
     }
     let driver_node = node.clone();

@@ -14,9 +14,7 @@ use qledger_signer::{Output, Request, Response};
 use qledger_types::{Hash, Header, KeyError, PublicKey, Signature, SigningKey};
 use serde::{Deserialize, Serialize};
 
-use super::wire::{
-    BUSY_REASON, Connectivity, Hello, KeyRequest, Purpose, SignatureReply, WIRE_VERSION, read_frame, write_frame,
-};
+use super::wire::{BUSY_REASON, Hello, KeyRequest, Purpose, SignatureReply, WIRE_VERSION, read_frame, write_frame};
 use crate::key_file::open_tested_key;
 
 /// Also the delay between two attempts to connect.
@@ -51,7 +49,7 @@ pub struct RemoteSigner {
     key_stream: Mutex<Option<BlockingClientStream>>,
     /// Whether `key_stream` is open, whose lock is held during a request.
     is_connected: AtomicBool,
-    connectivity_check: OnceLock<Box<dyn Fn() -> Connectivity + Send + Sync>>,
+    isolation_check: OnceLock<Box<dyn Fn() -> bool + Send + Sync>>,
     loss_handler: OnceLock<Box<dyn Fn() + Send + Sync>>,
     is_busy: AtomicBool,
     lacks_trusted_header: AtomicBool,
@@ -68,7 +66,7 @@ impl RemoteSigner {
             consensus_socket: Mutex::default(),
             key_stream: Mutex::default(),
             is_connected: AtomicBool::new(false),
-            connectivity_check: OnceLock::new(),
+            isolation_check: OnceLock::new(),
             loss_handler: OnceLock::new(),
             is_busy: AtomicBool::new(false),
             lacks_trusted_header: AtomicBool::new(false),
@@ -91,9 +89,9 @@ impl RemoteSigner {
         Ok(signer)
     }
 
-    /// Heartbeats report the result of `get_connectivity`, by which the signer detects a failed takeover.
-    pub(crate) fn set_connectivity_check(&self, get_connectivity: impl Fn() -> Connectivity + Send + Sync + 'static) {
-        self.connectivity_check.get_or_init(|| Box::new(get_connectivity));
+    /// If `is_isolated` has held since this node's admission, the signer may serve another node instead.
+    pub(crate) fn set_isolation_check(&self, is_isolated: impl Fn() -> bool + Send + Sync + 'static) {
+        self.isolation_check.get_or_init(|| Box::new(is_isolated));
     }
 
     /// Such a node cannot start a replica, so its heartbeats report it as isolated.
@@ -164,9 +162,9 @@ impl RemoteSigner {
     }
 
     fn send_heartbeat(&self) -> Result<()> {
-        let check = self.connectivity_check.get().filter(|_| !self.lacks_trusted_header.load(Ordering::Relaxed));
-        let connectivity = check.map_or(Connectivity::Isolated, |get_connectivity| get_connectivity());
-        if self.send_key_request(&KeyRequest::Heartbeat(connectivity)).is_err() {
+        let is_isolated = self.isolation_check.get().is_none_or(|is_isolated| is_isolated())
+            || self.lacks_trusted_header.load(Ordering::Relaxed);
+        if self.send_key_request(&KeyRequest::Heartbeat { is_isolated }).is_err() {
             let stream = self.open_stream(Purpose::Key, KEY_TIMEOUT)?;
             let mut key_stream = self.key_stream.lock();
             *key_stream = Some(stream);

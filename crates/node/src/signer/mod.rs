@@ -11,4 +11,3 @@ mod wire;
 pub use client::{RemoteSigner, RemoteSignerConfig};
 pub use server::{ServerOptions, SignerServer};
 pub use thread::{SignerEvent, SignerThread};
-pub(crate) use wire::Connectivity;

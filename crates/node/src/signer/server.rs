@@ -15,8 +15,8 @@ use qledger_types::{ChainVerifier, Genesis, Hash, PublicKey, Signature, SigningK
 
 use super::local::LocalSigner;
 use super::wire::{
-    BUSY_REASON, Connectivity, Hello, KeyRequest, Purpose, SignatureReply, WIRE_VERSION, is_batch_or_handshake,
-    read_frame, write_frame,
+    BUSY_REASON, Hello, KeyRequest, Purpose, SignatureReply, WIRE_VERSION, is_batch_or_handshake, read_frame,
+    write_frame,
 };
 
 /// A further connection closes the oldest, so that idle sockets cannot lock the node out.
@@ -50,11 +50,6 @@ struct Client {
     admission_time: Instant,
     /// Whether it has reported a session with a validator since `admission_time`.
     has_reached_validator: bool,
-    /// From its latest heartbeat.
-    connectivity: Connectivity,
-    key: Option<PublicKey>,
-    /// The key of the last node that reported [`Connectivity::Quorum`], unless its takeover has failed since.
-    last_quorum_key: Option<PublicKey>,
     /// It was admitted before the signer's start, and has not connected since.
     is_reconnecting: bool,
     /// By [`Purpose`].
@@ -65,22 +60,6 @@ impl Client {
     /// Later isolation does not count, because in a mesh outage the standby is isolated too.
     fn has_failed_takeover(&self) -> bool {
         !self.has_reached_validator && self.admission_time.elapsed() > ISOLATION_TIMEOUT
-    }
-
-    /// Only the node that last reached a quorum may claim the signer, so an outage of other validators causes no alternation.
-    fn must_yield_to(&self, client_key: &PublicKey) -> bool {
-        self.last_quorum_key == Some(*client_key)
-            && self.last_quorum_key != self.key
-            && self.connectivity == Connectivity::BelowQuorum
-            && self.admission_time.elapsed() > ISOLATION_TIMEOUT
-    }
-
-    fn record_connectivity(&mut self, connectivity: Connectivity) {
-        self.connectivity = connectivity;
-        self.has_reached_validator |= connectivity != Connectivity::Isolated;
-        if connectivity == Connectivity::Quorum {
-            self.last_quorum_key = self.key;
-        }
     }
 }
 
@@ -120,9 +99,6 @@ impl SignerServer {
                 last_frame_time: Instant::now(),
                 admission_time: Instant::now(),
                 has_reached_validator: false,
-                connectivity: Connectivity::Isolated,
-                key: None,
-                last_quorum_key: None,
                 is_reconnecting: last_incarnation.is_some(),
                 sockets: Default::default(),
             }),
@@ -194,11 +170,10 @@ impl SignerServer {
                 Purpose::Key => {
                     let reply: SignatureReply = match read_frame(&mut stream)? {
                         KeyRequest::Sign(message) => Some(self.sign_message(&message)),
-                        KeyRequest::Heartbeat(connectivity) => {
+                        KeyRequest::Heartbeat { is_isolated: true } => None,
+                        KeyRequest::Heartbeat { is_isolated: false } => {
                             let mut client = self.client.lock();
-                            if client.incarnation == hello.incarnation {
-                                client.record_connectivity(connectivity);
-                            }
+                            client.has_reached_validator |= client.incarnation == hello.incarnation;
                             None
                         }
                     };
@@ -221,14 +196,7 @@ impl SignerServer {
             ensure!(!(is_other_node && is_reserved), BUSY_REASON);
             let is_connected = client.sockets.iter().any(|socket| socket.strong_count() > 0);
             let is_silent = client.last_frame_time.elapsed() > SILENCE_TIMEOUT;
-            ensure!(
-                !is_connected || is_silent || client.has_failed_takeover() || client.must_yield_to(client_key),
-                BUSY_REASON
-            );
-            if client.has_failed_takeover() && client.last_quorum_key == client.key {
-                client.last_quorum_key = None;
-            }
-            (client.key, client.connectivity) = (Some(*client_key), Connectivity::Isolated);
+            ensure!(!is_connected || is_silent || client.has_failed_takeover(), BUSY_REASON);
             client.sockets.iter().for_each(close_socket);
             (client.incarnation, client.admission_time) = (hello.incarnation, Instant::now());
             (client.has_reached_validator, client.is_reconnecting) = (false, false);

@@ -21,20 +21,12 @@ pub(super) enum Purpose {
     Key,
 }
 
-/// The validators with which a node has a session.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum Connectivity {
-    Isolated,
-    /// There is one, but the node may lack the current membership.
-    CatchingUp,
-    BelowQuorum,
-    /// They form a quorum with the node.
-    Quorum,
-}
-
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) enum KeyRequest {
-    Heartbeat(Connectivity),
+    /// `is_isolated` means that the node has a session with none of the other validators.
+    Heartbeat {
+        is_isolated: bool,
+    },
     Sign(Vec<u8>),
 }
 
