@@ -73,6 +73,9 @@ pub struct AdminStatus {
     /// The signer answers, and neither recovers nor abstains.
     #[serde(default)]
     pub is_signer_active: bool,
+    /// The remote signer serves another node.
+    #[serde(default)]
+    pub is_standby: bool,
     pub executors: Vec<ExecutorStatus>,
     /// The programs that the configuration or a swap names, by implementation name.
     pub programs: BTreeMap<String, Program>,

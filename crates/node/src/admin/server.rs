@@ -250,6 +250,7 @@ fn build_status(node: &Node) -> Result<AdminStatus> {
         contradicted_implementations: status.contradicted_implementations,
         declarations: status.declarations,
         unconfirmed_swap: status.unconfirmed_swap,
+        is_standby: node.is_standby(),
         swap_states: status.swap_states,
         silent_validators: status.silent_validators,
         is_halted: assessment.as_ref().is_some_and(|assessment| assessment.is_halted),

@@ -148,7 +148,7 @@ fn swap_through_sockets(arguments: &Arguments) -> Result<ExitCode> {
 
     let (mut suggested, mut targets) = (Targets::new(), Targets::new());
     for node in &nodes {
-        node.check_unconfirmed_swap(requested.or(program.as_ref().map(|_| node.implementation)))?;
+        node.check_unconfirmed_swap(requested, program.is_some())?;
         let contradicted = &node.status.contradicted_implementations;
         let policy = TargetPolicy {
             arguments,

@@ -53,16 +53,22 @@ impl Node {
     }
 
     /// A return to the confirmed implementation gets no declaration, so the unconfirmed swap would stay in effect.
-    pub fn check_unconfirmed_swap(&self, target: Option<ImplementationId>) -> Result<()> {
-        if let Some(swap) = self.status.unconfirmed_swap.filter(|swap| swap.implementation != self.implementation) {
-            ensure!(
-                target != Some(self.implementation),
-                "validator {} runs {} by a swap that its signer has not confirmed, so nothing was swapped. Repeat the \
-                 command at the node that holds the signer, once that has caught up",
-                self.validator,
-                self.status.membership.implementations[usize::from(swap.implementation)]
-            );
-        }
+    /// A standby reads neither the signer's record nor new blocks, so it cannot wait for the confirmation to get a program.
+    pub fn check_unconfirmed_swap(&self, requested: Option<ImplementationId>, has_program: bool) -> Result<()> {
+        let is_revert = requested.map_or(has_program, |target| target == self.implementation);
+        let swap = self.status.unconfirmed_swap.filter(|swap| is_revert && swap.implementation != self.implementation);
+        let Some(swap) = swap else { return Ok(()) };
+        let name = &self.status.membership.implementations[usize::from(swap.implementation)];
+        let reason = if self.status.is_standby {
+            format!("the node is a standby, and cannot know whether its earlier swap to {name} still applies")
+        } else {
+            format!("validator {} runs {name} by a swap that its signer has not confirmed", self.validator)
+        };
+        ensure!(
+            self.status.is_standby && has_program,
+            "{reason}, so nothing was swapped. Repeat the command at the node that holds the signer, once that has caught up"
+        );
+        print_progress!("warning: {reason}. This command only replaces the program, and does not revert that swap");
         Ok(())
     }
 
