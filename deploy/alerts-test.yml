@@ -134,6 +134,19 @@ tests:
         eval_time: 6m
         exp_samples:
           - { labels: '{alertname="QledgerHalted",instance="active"}', value: 1 }
+  - name: a former primary keeps the halt alert while the node with the signer is syncing or isolated
+    interval: 1m
+    input_series:
+      - { series: 'qledger_halt_seconds{instance="former"}', values: "0 60 stale" }
+      - { series: 'qledger_standby{instance="former"}', values: "0 0 1x6" }
+      - { series: 'qledger_halt_seconds{instance="active"}', values: "_ _ 0 0 stale _ _ 0 0" }
+      - { series: 'qledger_state{instance="active",state="syncing"}', values: "1x3 0x4" }
+    promql_expr_test:
+      - expr: 'count by (instance) (ALERTS{alertname="QledgerHalted"})'
+        eval_time: 6m
+        exp_samples:
+          - { labels: '{instance="former"}', value: 1 }
+      - { expr: 'ALERTS{alertname="QledgerHalted"}', eval_time: 8m, exp_samples: [] }
   - name: faults of one host
     interval: 1m
     input_series:

@@ -4,9 +4,12 @@
 groups:
   - name: qledger
     rules:
-      # A former primary's last value is obsolete, because the node that holds the signer reports a halt.
+      # A former primary's last value is obsolete once another node that has caught up reports whether the chain is halted.
       - record: qledger:halt_seconds
-        expr: 0 * (qledger_standby == 1) or qledger_halt_seconds
+        expr: >-
+          0 * (qledger_standby == 1)
+          and on (job) (qledger_halt_seconds unless on (job, instance) qledger_state{state="syncing"} == 1)
+          or (qledger_halt_seconds unless qledger_standby == 1)
       # A node that is down, starting, stalled or isolated has no such series, so its last value stands.
       - alert: QledgerHalted
         expr: last_over_time(qledger:halt_seconds[10m]) > 15

@@ -9,7 +9,7 @@ A model tester found it. 04284e4 has it too (1 of 3 runs).
 As a standby it then omits that series, so `last_over_time` keeps the value.
 
 **Fix.** For 5 s after a stall of its replica thread, a node omits `halt_seconds` instead of reporting a halt. That also covers a paused node without a standby.
-The alert counts a standby's value as 0, so a real halt's last sample does not outlast a failover either.
+The alert counts a standby's value as 0, so a real halt's last sample does not outlast a failover either. [Bug 1094](1094-restart-clears-halt-alert.md) added a condition.
 
 **Options** (by reasoning). With `unless qledger_standby == 1`, the old sample would fire again when the standby restarts or gets the signer.
 
