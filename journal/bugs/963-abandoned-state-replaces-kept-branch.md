@@ -27,5 +27,6 @@ Lagging validators whose head a smaller holder has pruned need an empty `data_di
 
 **Open.** A node with only blocks from before the fork, and without `trusted_header`, can still take the abandoned blocks from a validator that runs on them. That case is an expected failure.
 The rule for emptied nodes would halt a restore of all validators, in which the others must sync from the one with the newest backup.
+Bugs [1081](1081-disk-loss-below-fork-height-halts.md) and [1083](1083-slow-clock-accepts-abandoned-branch.md) changed the rule for emptied nodes, and the latter names a further open case.
 
 **Tests.** `test_bug_963_*` in `testing/regressions` and `crates/replica/src/block_sync/tests.rs`.

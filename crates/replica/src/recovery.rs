@@ -353,7 +353,8 @@ impl Recovery {
                     _ => !statement.is_abstaining,
                 }
         };
-        let needs_relay = context.validator.is_none() && self.attempt.insufficient_inputs.is_some();
+        let needs_relay = context.validator.is_none()
+            && (self.attempt.insufficient_inputs.is_some() || self.may_lack_kept_blocks(context));
         for (peer, _, _) in context.peers.list_validators() {
             if needs_relay || !self.attempt.statements.get(&peer).is_some_and(is_final) {
                 outbox.send_message(peer, query.clone());

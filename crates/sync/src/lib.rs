@@ -27,7 +27,7 @@ pub use branch_filter::BranchFilter;
 pub use conflict::{Conflict, ConflictKind, watch_conflicts};
 pub use driver::{SyncError, SyncOptions, sync_state};
 pub use history::{read_block_hash, read_header};
-pub use later_validators::{fetch_head_time_ms, list_head_holders, verify_later_validator};
+pub use later_validators::{PeerBranch, list_head_holders, verify_growing_branch, verify_later_validator};
 pub use protocol::{MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES};
 pub use qledger_storage::Snapshot as SyncedState;
 pub use server::Server;

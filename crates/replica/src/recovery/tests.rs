@@ -127,3 +127,18 @@ fn test_bug_944_only_an_active_signer_answers_a_relayed_barrier() {
         assert_eq!(effects.len(), expected_count);
     }
 }
+
+#[test]
+fn test_bug_1080_emptied_observer_repeats_its_query_until_a_third_of_the_stake_has_answered() {
+    let (mut context, mut outbox, mut recovery) = start_recovery();
+    (context.validator, context.settings.is_emptied) = (None, true);
+    for (validator, expects_repetition) in [(2, true), (0, false)] {
+        let responder = context.get_key(validator);
+        recovery.receive_statement(&context, &mut outbox, responder, sign_statement(validator, Hash::ZERO, 0)).unwrap();
+        recovery.attempt.next_query_ms = 0;
+        let queries = collect_effects(&context, |outbox| recovery.send_queries(&context, outbox, None));
+        let is_repeated =
+            queries.iter().any(|query| matches!(query, crate::Effect::Send { peer, .. } if *peer == responder));
+        assert_eq!(is_repeated, expects_repetition, "validator {validator}: {queries:?}");
+    }
+}
