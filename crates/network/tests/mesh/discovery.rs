@@ -1,8 +1,11 @@
 //! Validators that are not at their registered addresses (N26).
 
+use std::time::{Duration, Instant};
+
 use qledger_types::PublicKey;
 
 use crate::fixture::*;
+use crate::proxy::Proxy;
 
 /// No socket can listen on port 0.
 const UNREACHABLE_ADDRESS: &str = "127.0.0.1:0";
@@ -53,4 +56,20 @@ async fn test_bug_933_only_a_served_peer_learns_an_address_and_a_pinned_one_is_n
     sleep_ms(2500).await;
     assert_eq!(standby.get_events(&pinned_observer), []);
     assert_eq!(standby.get_events(&stranger), []);
+}
+
+#[tokio::test]
+async fn test_bug_1084_false_answers_are_dialed_with_exponential_backoff() {
+    let [reporter, standby, observer, bystander] = [0, 1, 2, 3].map(|index| Node::spawn(build_config(index)));
+    let proxy = Proxy::connect_nodes(&reporter, &standby).await;
+    proxy.set_target(&bystander);
+    let (initial_count, start_time) = (proxy.get_connection_count(), Instant::now());
+    observer.network.set_validators([reporter.get_entry(), (standby.key, UNREACHABLE_ADDRESS.to_owned())]);
+    for dial_count in 1..=4 {
+        wait_until("a dial at the reported address", || proxy.get_connection_count() >= initial_count + dial_count)
+            .await;
+    }
+    assert!(start_time.elapsed() >= Duration::from_secs(1 + 2 + 4), "4 dials in {:?}", start_time.elapsed());
+    proxy.set_target(&standby);
+    wait_for_session(&observer, &standby).await;
 }

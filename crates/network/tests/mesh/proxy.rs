@@ -1,5 +1,6 @@
 //! A TCP proxy that can stop forwarding on one connection without closing it.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -12,17 +13,20 @@ use crate::fixture::{Node, wait_for_session};
 pub struct Proxy {
     pub entry: (PublicKey, String),
     connections: Arc<Mutex<Vec<CancellationToken>>>,
+    target_address: Arc<Mutex<SocketAddr>>,
 }
 
 impl Proxy {
     pub async fn spawn(target: &Node) -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let entry = (target.key, listener.local_addr().unwrap().to_string());
-        let proxy = Self { entry, connections: Arc::default() };
-        let (connections, target_address) = (proxy.connections.clone(), target.network.get_local_address());
+        let target_address = Arc::new(Mutex::new(target.network.get_local_address()));
+        let proxy = Self { entry, connections: Arc::default(), target_address: target_address.clone() };
+        let connections = proxy.connections.clone();
         tokio::spawn(async move {
             loop {
                 let (mut inbound, _) = listener.accept().await.unwrap();
+                let target_address = *target_address.lock();
                 let Ok(mut outbound) = TcpStream::connect(target_address).await else { continue };
                 let frozen = CancellationToken::new();
                 connections.lock().push(frozen.clone());
@@ -43,6 +47,11 @@ impl Proxy {
         dialer.network.set_validators([proxy.entry.clone()]);
         wait_for_session(dialer, listener).await;
         proxy
+    }
+
+    /// Affects only later connections.
+    pub fn set_target(&self, target: &Node) {
+        *self.target_address.lock() = target.network.get_local_address();
     }
 
     /// `index` counts accepted connections: a session's control connection, then its bulk connection.
