@@ -8,7 +8,7 @@ A model tester suspected it from the code. In a model-written script, 2 of 40 `p
 
 **Options** (by reasoning). Forwarding only at the shutdown is too late, because a node leaves the mesh 4 s after its signer's last reply.
 
-**Limit.** One batch leaves every 0.25 s, and only while the node has peers. It logs a warning if it stops with unsent transactions.
+**Limit.** Up to 32 batches leave every 0.25 s (bug 1016), and only while the node has peers. It logs a warning if it stops with unsent transactions.
 
 **Test.** `test_bug_962_*` in `crates/replica/tests/protocol/forwarding.rs`. It failed without the fix.
 

@@ -2,12 +2,14 @@
 
 import time
 
+import pytest
+
 from cluster import Cluster
 from cluster_clients import open_account, submit_transactions
 from cluster_operations import configure_remote_signer
 from polling import poll_until, wait_for_value
 from proxies import TcpProxy
-from regression import check_regression
+from regression import check_regression, mark_known_bug
 
 NODES = PRIMARY, STANDBY = 2, 4
 
@@ -73,3 +75,22 @@ def test_bug_1016_node_forwards_its_intake_if_the_standby_has_the_signer_before_
             node_proxy.is_discarding = False
             with check_regression():
                 assert poll_until(is_settled, 20), (cluster.get_balance(1), expected_balance)
+
+
+@mark_known_bug(1016)
+@pytest.mark.extended("waits for the timeout of a known bug")
+def test_bug_1016_intake_beyond_the_bandwidth_of_the_handover_settles():
+    with Cluster() as cluster:
+        # Each peer then gets under 500 transfers per second, so that three requests stand for a heavy load.
+        cluster.configure_nodes({"replica.lane_bytes_per_second": 250_000}, PRIMARY)
+        signer_proxy, node_proxy = start_pair(cluster, proxy_count=2)[PRIMARY]
+        sender, expected_balance, height = open_account(cluster), cluster.get_balance(1), cluster.get_height()
+        requests = [sender.sign_transfers(height, 4096) for _ in range(3)]
+        node_proxy.is_discarding = True
+        signer_proxy.set_refusing(True)
+        for request in requests:
+            rows = submit_transactions(cluster, PRIMARY, request)
+            expected_balance += sum(row.outcome in ("pending", "settled") for row in rows)
+        cluster.wait_until_voting(STANDBY)
+        with check_regression():
+            assert poll_until(lambda: cluster.get_balance(1) == expected_balance, 20)

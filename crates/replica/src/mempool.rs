@@ -213,8 +213,8 @@ impl Mempool {
         self.set_clock(context);
         let Some(batch) = batch else {
             // C27: the node may stop, or leave the mesh, before its key signs again.
-            let payload = self.sealer.record_signing_failure(context);
-            return payload.iter().for_each(|payload| self.forwarder.add_intake(context, payload));
+            let payloads = self.sealer.record_signing_failure(context);
+            return payloads.iter().for_each(|payload| self.forwarder.add_intake(context, payload));
         };
         if let Some(transaction_count) = self.sealer.store_batch(context, outbox, &mut self.lanes, batch) {
             self.repair = None;

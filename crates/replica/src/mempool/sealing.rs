@@ -21,6 +21,8 @@ const ANNOUNCE_INTERVAL_MS: u64 = 3000;
 /// Unused bandwidth accumulates for this long, so that a short burst stays in one lane.
 const BANDWIDTH_BURST_MS: u64 = 250;
 const MIN_SENDER_BURST_MS: u64 = 60_000;
+/// Bounds what is copied after each failed signature, also while no other lane takes it.
+const MAX_REROUTED_PAYLOADS: usize = 32;
 
 pub(super) fn build_bandwidth_quota(rate_per_second: u64) -> Quota {
     let quota = Quota::from_duration(rate_per_second.max(1), BANDWIDTH_BURST_MS);
@@ -66,12 +68,13 @@ impl Sealer {
         context.now.monotonic_ms < self.signing_failure_end_ms
     }
 
-    /// The remote signer or the token is unavailable. Returns the transactions of the batch that it did not sign.
-    pub fn record_signing_failure(&mut self, context: &Context) -> Option<Arc<Records<Transaction>>> {
+    /// The remote signer or the token is unavailable. Returns the payload that it did not sign, and the next queued ones.
+    pub fn record_signing_failure(&mut self, context: &Context) -> Vec<Arc<Records<Transaction>>> {
         self.is_signing = false;
         self.retry_ms = context.now.monotonic_ms.saturating_add(MAX_SEAL_INTERVAL_MS);
         self.signing_failure_end_ms = self.retry_ms;
-        self.unsigned_payload.take()
+        let queued = std::iter::from_fn(|| self.queue.pop_payload(MAX_BATCH_TRANSACTIONS).map(Arc::new));
+        self.unsigned_payload.take().into_iter().chain(queued).take(MAX_REROUTED_PAYLOADS).collect()
     }
 
     pub fn count_queued(&self) -> u64 {

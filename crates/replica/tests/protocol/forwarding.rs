@@ -294,6 +294,18 @@ fn test_bug_962_validator_forwards_the_transactions_that_its_key_cannot_sign() {
 }
 
 #[test]
+fn test_bug_1016_one_failed_signature_forwards_the_queued_batches() {
+    let mut fixture = boot_entry_node(4);
+    let transaction_count = 3 * qledger_types::MAX_BATCH_TRANSACTIONS;
+    fixture.is_key_unavailable = true;
+    fixture.deliver_event(Event::Stopping);
+    fixture.deliver_event(Event::Intake(build_transactions(transaction_count as _)));
+    fixture.advance_time(10);
+    let forwards = take_routed(&mut fixture).forwards;
+    assert_eq!(forwards.iter().map(|(_, count)| count).sum::<usize>(), transaction_count);
+}
+
+#[test]
 fn test_bug_975_validator_that_cannot_sign_forwards_to_avoided_lanes() {
     let mut fixture = boot_entry_node(4);
     fixture.is_key_unavailable = true;
