@@ -132,6 +132,7 @@ impl Execution {
 
     pub fn record_failure(&mut self, context: &Context, executor: ExecutorId, reason: String) {
         self.executors.record_failure(executor, reason, context.now.monotonic_ms);
+        self.request_plan_if_unusable(context, executor.implementation);
     }
 
     /// Other executors may be needed, for example in a new membership.

@@ -145,6 +145,12 @@ impl Executors {
         self.list_cross_checks().count()
     }
 
+    /// The cross-checks among `implementations` that have failed since their last result.
+    pub fn count_failed_cross_checks(&self, implementations: ImplementationSet) -> usize {
+        let failed = self.list_cross_checks().filter(|process| process.failure_count > 0);
+        failed.filter(|process| implementations.contains(process.id.implementation)).count()
+    }
+
     /// A round on `block_hash` has lacked only Q3.
     pub fn record_stalled_round(&mut self, block_hash: &Hash) {
         for process in self.processes.values_mut() {
