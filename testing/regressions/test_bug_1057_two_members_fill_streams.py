@@ -7,7 +7,7 @@ import pytest
 
 from cluster import Cluster, send_request
 from polling import wait_for_value
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 NODE_INDEX, LIMIT = 3, 16
 
@@ -35,7 +35,6 @@ def open_third_stream(cluster, path, stream_count):
     return open_stream(cluster, path, tokens["c"])
 
 
-@mark_known_bug(1057)
 @pytest.mark.parametrize("path", ["/v1/stream", "/v1/members/1/stream?after_height=1"])
 def test_bug_1057_third_member_gets_a_stream(path):
     with Cluster() as cluster:

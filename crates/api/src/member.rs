@@ -16,6 +16,10 @@ use crate::signature_check::SignatureCheck;
 
 /// An export holds a block's entries (up to 208 MiB), or a snapshot (70 MB for 600,000 accounts).
 const MAX_EXPORTS: u32 = 16;
+/// Of each member, in addition to `MAX_EXPORTS`.
+const GUARANTEED_EXPORTS: usize = 1;
+/// Of each member, in addition to `max_streams`.
+const GUARANTEED_STREAMS: usize = 2;
 /// Of all members together, beyond each one's `GUARANTEED_OPEN_REQUESTS`.
 const MAX_OPEN_REQUESTS: u32 = 65_536;
 const GUARANTEED_OPEN_REQUESTS: usize = 256;
@@ -75,8 +79,8 @@ impl Resources {
 
     fn create_shares(&self) -> Self {
         Self {
-            streams: self.streams.create_share(0),
-            exports: self.exports.create_share(0),
+            streams: self.streams.create_share(0).with_parent(&self.streams, GUARANTEED_STREAMS),
+            exports: self.exports.create_share(0).with_parent(&self.exports, GUARANTEED_EXPORTS),
             // Both guarantees hold the largest submission.
             waiting_transactions: (self.waiting_transactions.create_share(MAX_SUBMISSION_TRANSACTIONS as u32))
                 .with_parent(&self.waiting_transactions, MAX_SUBMISSION_TRANSACTIONS),
@@ -166,6 +170,20 @@ mod tests {
         let reservation = third.reserve_units(unit_count);
         assert!(reservation.is_ok(), "the third member was refused {unit_count} units of {}", third.get_name());
         assert!([first, second, third].iter().all(|share| share.reserve_units(1).is_err()));
+    }
+
+    #[test]
+    fn test_bug_1057_streams_and_exports_are_guaranteed_and_bounded() {
+        let resources = Resources::new(&Limits::default());
+        let shares = resources.create_shares();
+        for (budget, share, expected_count) in [
+            (&resources.streams, &shares.streams, GUARANTEED_STREAMS),
+            (&resources.exports, &shares.exports, GUARANTEED_EXPORTS),
+        ] {
+            let _whole_budget = budget.reserve_units(usize::MAX);
+            let reservations = Vec::from_iter(std::iter::from_fn(|| share.reserve_units(1).ok()));
+            assert_eq!(reservations.len(), expected_count, "{}", budget.get_name());
+        }
     }
 
     #[test]
