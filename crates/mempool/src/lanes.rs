@@ -16,6 +16,9 @@ const MAX_OWNER_BATCHES: u64 = MAX_LANE_BATCHES as u64 / 2;
 
 /// See [`Lanes::is_congested`].
 const FORWARD_BACKLOG_BLOCKS: u64 = 2;
+const HALT_INTERVAL_COUNT: u64 = 2;
+/// Exceeds the delay that a faulty proposer causes with the default round timeouts.
+const HALT_MARGIN_MS: u64 = 5000;
 /// An eviction walks the whole lane, outside any work budget.
 const EVICTION_INTERVAL_MS: u64 = 1000;
 /// Before a restart, the node may have prevoted stored batches at up to this many heights above its durable tip.
@@ -66,6 +69,10 @@ pub struct Lanes {
     /// What a bucket has been refilled by since the clock's origin, in thousandths of a transaction.
     total_refill: u64,
     backlog_count: u64,
+    /// `backlog_count` just after the latest block.
+    remaining_count: u64,
+    /// From this time on, the chain counts as halted unless it finalizes another block.
+    halt_start_ms: u64,
     last_ordinal: u64,
     /// Heights finalized since the start.
     finalized_count: u64,
@@ -98,6 +105,8 @@ impl Lanes {
             now_ms: 0,
             total_refill: 0,
             backlog_count: 0,
+            remaining_count: 0,
+            halt_start_ms: 0,
             last_ordinal: 0,
             finalized_count: 0,
             stale_ordinal: 0,
@@ -260,12 +269,20 @@ impl Lanes {
 
     /// Whether the burst pool cannot settle the backlog, and `lane`, with `unsealed_count` more transactions, exceeds its
     /// share of `FORWARD_BACKLOG_BLOCKS` refills. A lane's order is fixed, so forwards would delay its owner's clients.
-    /// A halt does not drain the pool, so forwards still spread its backlog over the lanes.
+    /// A halt does not drain the pool, so forwards still spread its backlog over the lanes. A chain with a `window_limit`
+    /// but no pool ignores what a halt has added to the backlog.
     pub fn is_congested(&self, lane: ValidatorId, unsealed_count: u64) -> bool {
         let held_count = self.get_lane(lane).map_or(0, Lane::get_transaction_count);
         let share = self.divide_among_lanes(self.membership.get_burst_refill().saturating_mul(FORWARD_BACKLOG_BLOCKS));
-        self.burst_credit.is_some_and(|credit| self.backlog_count > credit.saturating_add(self.block_limit))
-            && held_count.saturating_add(unsealed_count) > share
+        let is_overloaded = match self.burst_credit {
+            Some(credit) => self.backlog_count > credit.saturating_add(self.block_limit),
+            None => {
+                let count = if self.now_ms < self.halt_start_ms { self.backlog_count } else { self.remaining_count };
+                self.membership.rules.is_some()
+                    && count.saturating_add(unsealed_count) > self.block_limit.saturating_mul(FORWARD_BACKLOG_BLOCKS)
+            }
+        };
+        is_overloaded && held_count.saturating_add(unsealed_count) > share
     }
 
     /// The maximum length of an observer's forward: a quarter of a bucket, which an idle lane accepts (C27).
@@ -478,6 +495,9 @@ impl Lanes {
         self.block_limit = registry.get_block_limit();
         self.burst_credit = find_burst_credit(registry);
         self.backlog_count = self.lanes.iter().map(Lane::get_transaction_count).sum();
+        self.remaining_count = self.backlog_count;
+        let intervals_ms = u64::from(self.membership.parameters.block_interval_ms).saturating_mul(HALT_INTERVAL_COUNT);
+        self.halt_start_ms = self.now_ms.saturating_add(intervals_ms).saturating_add(HALT_MARGIN_MS);
         orphans_by_lane
     }
 

@@ -221,13 +221,29 @@ fn full_backlog_in_one_lane_does_not_stop_forwards_to_the_others() {
 
 #[test]
 fn test_bug_710_lane_is_congested_only_if_the_burst_pool_cannot_settle_the_backlog() {
-    for (burst_usage, expected) in [(None, false), (Some(0), false), (Some(1 << 21), true)] {
+    for (burst_usage, expected) in [(None, true), (Some(0), false), (Some(1 << 21), true)] {
         let mut fixture = Fixture::new(4, BACKLOG_LIMIT);
         fixture.registry.progress.burst_usage = burst_usage;
         fixture.set_window_limit(1 << 22);
         fixture.add_transactions(0, 1 << 21);
         assert_eq!([0, 1].map(|lane| fixture.lanes.is_congested(lane, 0)), [expected, false]);
         assert_eq!(fixture.lanes.is_congested(1, 1 << 21), expected);
+    }
+}
+
+#[test]
+fn test_bug_1067_lane_without_a_burst_pool_is_congested_except_by_a_halt() {
+    let mut fixture = Fixture::new(4, BACKLOG_LIMIT);
+    fixture.registry.progress.burst_usage = None;
+    fixture.set_window_limit(FULL_BATCH_COUNT * MAX_LIFETIME);
+    fixture.add_transactions(0, 5 * FULL_BATCH_COUNT);
+    assert!(fixture.lanes.is_congested(1, FULL_BATCH_COUNT), "a flood must be refused before the next block");
+    fixture.now_ms += 10_000;
+    fixture.lanes.set_quota_clock(fixture.now_ms);
+    assert!(!fixture.lanes.is_congested(1, FULL_BATCH_COUNT), "forwards must spread the backlog of a halt");
+    for expected in [true, true, true, false] {
+        assert_eq!(fixture.finalize_block(), FULL_BATCH_COUNT);
+        assert_eq!([1, FULL_BATCH_COUNT].map(|count| fixture.lanes.is_congested(1, count)), [false, expected]);
     }
 }
 
