@@ -27,7 +27,7 @@ One core computed 6.2, 6.6 and 6.0 million hashes of a reference's 39 bytes per 
 |---|---|
 | Test every `u32` occurrence | 12 minutes for each generation of each distinct sender, recipient and amount in the scanned blocks |
 | Test 131,072 occurrences | Covers generation 0 of such a run, in 22 ms for each distinct transfer. The edit after 150,000 transfers that takes 1 s in bug 107 would take up to 55 minutes of CPU time |
-| **Test 131,072 occurrences for transfers that share two fields with an unpaid row, and for the 256 most similar others** | Chosen. 10,000 added rows whose recipients another batch has paid meanwhile take 4 minutes of CPU time. A limit on these transfers would leave a further case open |
+| **Test 131,072 occurrences for transfers that share two fields with an unpaid row, and for the 256 most similar others** | Chosen. 10,000 such transfers take 4 minutes of CPU time, even for one added row ([bug 1089](1089-one-added-row-takes-minutes-of-hashing.md)). A limit on these transfers would leave a further case open |
 | Test as many occurrences as the file adds rows | Misses an edit that merges the rows, and makes the cost the product of the added rows and the transfers |
 | Refuse at any unknown transfer that shares two fields with an added row | Misses an edit of two fields, and another member's payment of the same price to the same recipient would stop the edit permanently |
 | Wait until pending requests have expired | A lost request leaves no result |

@@ -14,7 +14,7 @@ from cluster import Cluster, finish_command
 from cluster_operations import rotate_validator_key
 from proxies import start_http_proxy
 
-pytestmark = pytest.mark.extended("the cases together take about 40 s")
+pytestmark = pytest.mark.extended("the cases together take about 70 s")
 
 SDK_PROGRAM = """
 import os
@@ -45,19 +45,22 @@ def record_former_history(cluster):
         result = finish_command(start_balance_read(cluster, client_kind, [url], 10))
         assert result.returncode == 0, result
     responses["/v1/status"], false_balance = cluster.send_request(0, "/v1/status"), cluster.get_balance(2)
+    former_height = cluster.get_height()
     cluster.kill_processes(*cluster.indexes)
     shutil.rmtree(nodes_directory)
     shutil.copytree(cluster.directory / "initial", nodes_directory)
     cluster.start_network()
     cluster.wait_for_blocks(1, 10)
+    # A recorded tip at the transition or its parent would be a conflict (K7), in which no node decides.
+    cluster.wait_for_height(former_height + 2, 1)
     rotate_validator_key(cluster, 0)
     cluster.wait_for_blocks(1, 3)
     assert cluster.get_balance(2) != false_balance
     return responses, false_balance
 
 
-def start_balance_read(cluster, client_kind, urls, timeout_s):
-    machine = uuid.uuid4().hex
+def start_balance_read(cluster, client_kind, urls, timeout_s, machine=None):
+    machine = machine or uuid.uuid4().hex
     if client_kind == "command":
         return cluster.start_command(f"balance 2 --timeout={timeout_s}", nodes=urls, machine=machine)
     command, environment = [sys.executable, "-c", SDK_PROGRAM % timeout_s], cluster.build_environment(urls, machine)
@@ -136,3 +139,27 @@ def test_bug_1051_slow_honest_node_decides(network, client_kind, former_count):
     node_kinds = ["former"] * former_count + ["honest"]
     result = read_with_pause(cluster, responses, client_kind, node_kinds, 30, 0, 0, latency_s=0.8)
     assert str(cluster.get_balance(2)) in result.stdout, result
+
+
+@pytest.mark.parametrize("client_kind", ["command", "sdk"])
+def test_bug_1087_pause_within_a_short_timeout_gives_no_false_balance(network, client_kind):
+    cluster, responses, false_balance = network
+    result = read_with_pause(cluster, responses, client_kind, ["former", "honest", "honest"], 3, 1, 1.3, latency_s=1.1)
+    assert str(false_balance) not in result.stdout, result
+
+
+@pytest.mark.parametrize("client_kind", ["command", "sdk"])
+def test_bug_1088_honest_majority_is_awaited_after_an_outage(network, client_kind):
+    cluster, responses, false_balance = network
+
+    def forward_with_latency(_path, _body, forward):
+        time.sleep(latency_s)
+        return forward(1)
+
+    urls = [start_http_proxy(cluster, lambda path, *_: responses.get(path.partition("?")[0]))]
+    urls += [start_http_proxy(cluster, forward_with_latency) for _ in range(3)]
+    machine, latency_s = uuid.uuid4().hex, 10
+    finish_command(start_balance_read(cluster, client_kind, urls, 30, machine))
+    latency_s = 0.15
+    result = finish_command(start_balance_read(cluster, client_kind, urls, 30, machine))
+    assert str(false_balance) not in result.stdout, result

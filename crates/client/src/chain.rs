@@ -60,6 +60,8 @@ pub(crate) struct VerifiedChain {
     certificates: BTreeMap<Height, Arc<CertifiedHeader>>,
     /// No answer relies on a header above this height, so a transition discards such a header without a conflict.
     pub committed_height: Height,
+    /// The head before the first of the surveys that have not succeeded. It is not yet compared with later heads (K3).
+    pub uncompared_height: Option<Height>,
 }
 
 /// Verifies one epoch's headers without borrowing the chain, so that no lock is held during signature checks.
@@ -118,6 +120,7 @@ impl VerifiedChain {
             eviction_queue: VecDeque::new(),
             certificates: BTreeMap::new(),
             committed_height: 0,
+            uncompared_height: None,
         })
     }
 

@@ -10,7 +10,7 @@ use tokio::time::Instant;
 use crate::Client;
 
 /// The steps after a call's deadline share this time, so that a lookup can decide a submission that timed out.
-const GRACE_PERIOD: Duration = Duration::from_secs(2);
+pub(crate) const GRACE_PERIOD: Duration = Duration::from_secs(2);
 /// A command keeps no progress, so with one timeout the lookups of a larger batch might never finish.
 const MAX_LIMITED_PAYMENTS: usize = 16;
 

@@ -252,7 +252,7 @@ impl Client {
             }
             Ok(())
         };
-        Ok(self.node_set.collect_answers(RequestKind::Read, Fanout::All, ask_witness).await?.len())
+        Ok(self.node_set.collect_answers(RequestKind::Read, Fanout::Survey, ask_witness).await?.len())
     }
 }
 

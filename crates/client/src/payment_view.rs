@@ -5,6 +5,7 @@ use std::ops::Range;
 use futures_util::FutureExt;
 use qledger_schema::{ErrorCode, PaymentView, ReceiptView, Related};
 use qledger_types::{AccountId, Action, Height, PaymentId, Reference, TransactionKind};
+use tokio::sync::SetOnce;
 
 use crate::failover::Fanout;
 use crate::fetch::ReceiptClaim;
@@ -62,18 +63,26 @@ impl Client {
         let Some(reference) = get_hold_reference(action) else { return Ok(Vec::new()) };
         let id = PaymentId { from, reference };
         let lookup = async {
-            let height = self.get_signing_height().await?;
+            let (height, proved_position) = (self.get_signing_height().await?, &SetOnce::new());
             let attempt = |node: RawClient| async move {
                 let node = node.with_min_height(height);
-                let Some(claim) = fetch_statuses(&node, &[id]).await?.remove(0).release else { return Ok(None) };
+                let Some(claim) = fetch_statuses(&node, &[id]).await?.remove(0).release else { return Ok(()) };
                 // Proved by the claiming node, so that a false claim delays the call no longer than a silent node.
                 let claim = ReceiptClaim { id: claim.id, height: claim.height, index: claim.index };
                 let receipts = self.fetch_claimed_receipts(&node, std::slice::from_ref(&claim)).await?;
                 let release = ReceiptView::new(claim.height, claim.index, &receipts[0]);
-                Ok(release.list_release_indexes().filter(|_| release.get_payment_id() == id).zip(Some(claim.height)))
+                if let Some(indexes) = release.list_release_indexes().filter(|_| release.get_payment_id() == id) {
+                    let _ = proved_position.set((indexes, claim.height));
+                }
+                Ok(())
             };
-            let answers = self.node_set.collect_answers(RequestKind::Read, Fanout::All, attempt).await?;
-            match answers.into_iter().find_map(|(_, position)| position) {
+            // A hold is released once, so no further answer can change a proved release.
+            tokio::select! {
+                biased;
+                _ = proved_position.wait() => {}
+                result = self.node_set.collect_answers(RequestKind::Read, Fanout::All, attempt) => drop(result?),
+            }
+            match proved_position.get().cloned() {
                 Some((indexes, height)) => self.get_receipt_range(height, indexes).await,
                 None => Ok(Vec::new()),
             }

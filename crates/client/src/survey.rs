@@ -4,9 +4,11 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::TryFutureExt;
+use futures_util::future::try_join_all;
 use qledger_schema::ErrorCode;
 use qledger_types::{Height, Membership, TrustedHeader};
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
 use crate::failover::Fanout;
 use crate::headers::fetch_certified;
@@ -52,11 +54,13 @@ impl Client {
         self.limit_call(async move {
             self.prepare_call().await?;
             let min_height = self.get_verified_height();
-            let attempt = |node: RawClient| attempt(node.with_min_height(min_height));
+            let attempt = |node: RawClient| {
+                attempt(node.with_min_height(min_height)).map_ok(|(height, answer)| (height, Instant::now(), answer))
+            };
             let answers = self.node_set.collect_answers(RequestKind::Read, Fanout::Two, attempt).await?;
-            self.node_set.record_heights(answers.iter().map(|(index, (height, _))| (*index, *height)));
-            let (_, (_, answer)) =
-                answers.into_iter().max_by_key(|(_, (height, _))| *height).expect("one node answered");
+            self.node_set.record_heights(answers.iter().map(|(index, (height, time, _))| (*index, *height, *time)));
+            let (_, (.., answer)) =
+                answers.into_iter().max_by_key(|(_, (height, ..))| *height).expect("one node answered");
             self.state.save_head().await.map(|()| answer)
         })
         .await
@@ -154,42 +158,68 @@ impl Client {
     /// Verifies the latest header of each listed node, so that one honest node reveals every membership change.
     async fn survey_nodes(&self, is_local: bool) -> Result<(), ClientError> {
         let (min_height, previous_height) = (self.get_verified_height(), self.state.get_head().height);
+        let uncompared_height = *self.state.chain.lock().uncompared_height.get_or_insert(previous_height);
         let attempt = |node: RawClient| async move {
-            self.fetch_latest_header(&node.with_min_height(min_height).with_local_reads(is_local)).await
+            let header = self.fetch_latest_header(&node.with_min_height(min_height).with_local_reads(is_local)).await?;
+            Ok((header, Instant::now()))
         };
-        let answers = match self.node_set.collect_answers(RequestKind::Read, Fanout::All, attempt).await {
+        let answers = match self.node_set.collect_answers(RequestKind::Read, Fanout::Survey, attempt).await {
             // The next process continues after the last verified transition (K3).
-            Err(error @ ClientError::Timeout { .. }) => return self.state.save_head().await.and(Err(error)),
+            Err(error @ ClientError::Timeout { .. }) if self.is_head_epoch_end() => {
+                return self.state.save_head().await.and(Err(error));
+            }
             result => result?,
         };
         // A header that a later answer's transition has discarded counts as height 0.
-        let heights = Vec::from_iter(answers.into_iter().map(|(index, header)| {
+        let heights = Vec::from_iter(answers.into_iter().map(|(index, (header, time))| {
             let is_retained = self.state.chain.lock().get_header(header.height) == Some(header);
-            (index, if is_retained { header.height } else { 0 })
+            (index, if is_retained { header.height } else { 0 }, time)
         }));
         self.node_set.record_heights(heights.iter().copied());
-        let (index, highest) = heights.iter().copied().max_by_key(|(_, height)| *height).expect("one node answered");
-        let lower_heights = heights.iter().map(|(_, height)| *height).chain([previous_height]);
-        let first_height = self.state.chain.lock().get_first_trusted_height().max(1);
-        // The header at `highest - 1` was already compared with its child.
-        let unlinked = lower_heights.filter(|height| (first_height..highest.saturating_sub(1)).contains(height));
-        self.compare_ancestors(self.node_set.get_node(index), BTreeSet::from_iter(unlinked)).await?;
+        let tips = Vec::from_iter(heights.into_iter().map(|(index, height, _)| (index, height)));
+        self.compare_ancestors(&tips, [previous_height, uncompared_height]).await?;
         let mut chain = self.state.chain.lock();
-        chain.committed_height = Height::MAX;
+        (chain.committed_height, chain.uncompared_height) = (Height::MAX, None);
         self.node_set.set_block_interval(chain.get_latest_membership().parameters.block_interval_ms);
         Ok(())
     }
 
-    /// Detects a fork whose tips have different heights. The node may have pruned a height, so only a conflict fails.
-    async fn compare_ancestors(&self, node: &RawClient, heights: BTreeSet<Height>) -> Result<(), ClientError> {
-        let compare_header = |height| async move {
-            let verify_header = async { self.verify_header(node, &fetch_certified(node, height).await?).await };
-            match timeout(self.node_set.options.stall_timeout, verify_header).await {
-                Ok(Err(error)) if error.is_fatal() => Err(error),
-                _ => Ok(()),
-            }
+    fn is_head_epoch_end(&self) -> bool {
+        let chain = self.state.chain.lock();
+        chain.list_epoch_ends().last().is_some_and(|(height, _)| height == chain.get_head().height)
+    }
+
+    /// Detects a fork whose tips have different heights: a node with the highest tip or its parent must serve the blocks
+    /// at the lower heights. `tips` has the node index and height of each answer, in the order of arrival.
+    async fn compare_ancestors(
+        &self,
+        tips: &[(usize, Height)],
+        previous_heights: [Height; 2],
+    ) -> Result<(), ClientError> {
+        let &(first_index, highest) = tips.iter().rev().max_by_key(|(_, height)| *height).expect("one node answered");
+        let first_height = self.state.chain.lock().get_first_trusted_height().max(1);
+        // The header at this height was already compared with its child.
+        let parent_height = highest.saturating_sub(1);
+        let heights = tips.iter().map(|(_, height)| *height).chain(previous_heights);
+        let heights = BTreeSet::from_iter(heights.filter(|height| (first_height..parent_height).contains(height)));
+        if heights.is_empty() {
+            return Ok(());
+        }
+        let attempt = |index: usize| {
+            let has_parent = tips.iter().any(|(tip_index, height)| *tip_index == index && *height >= parent_height);
+            let heights = heights.iter().copied().chain((!has_parent).then_some(parent_height));
+            try_join_all(Vec::from_iter(
+                heights.map(|height| self.compare_header(self.node_set.get_node(index), height)),
+            ))
         };
-        futures_util::future::try_join_all(Vec::from_iter(heights.into_iter().map(compare_header))).await.map(drop)
+        self.node_set.run_hedged_from(first_index, RequestKind::Read, attempt).await.map(drop)
+    }
+
+    async fn compare_header(&self, node: &RawClient, height: Height) -> Result<(), ClientError> {
+        match fetch_certified(node, height).await {
+            Err(error) if error.get_code() == Some(ErrorCode::HistoryUnavailable) => Ok(()),
+            result => self.verify_header(node, &result?).await.map(drop),
+        }
     }
 
     /// Learns the memberships up to `trusted` from a node that has this block.

@@ -3,6 +3,7 @@
 import math
 import time
 
+from .deadlines import GRACE_PERIOD_S
 from .nodes import STALL_TIMEOUT_S
 
 FULL_WAIT_S = 4 * STALL_TIMEOUT_S
@@ -14,7 +15,8 @@ class AnswerWait:
     """A running time is the time since the request's start, without the client's pauses."""
 
     def __init__(self, timeout_s: float) -> None:
-        self._timeout_s, self._wake_time = timeout_s, time.monotonic()
+        self._timeout_s = timeout_s
+        self._start_time = self._wake_time = time.monotonic()
         # A node that was recently silent for this long need not be awaited again.
         self.required_silence_s = min(FULL_WAIT_S, timeout_s / 2)
         self.running_time = 0.0
@@ -37,6 +39,10 @@ class AnswerWait:
         """Return the running time since the first answer, or since a later restart."""
         return max(0, self.running_time - max(self._first_answer_time, self._restart_time))
 
-    def has_run_for_half_of_timeout(self) -> bool:
-        """Return whether the answers count if the timeout ends the wait."""
-        return self.running_time - self._restart_time >= self._timeout_s / 2
+    def has_run_for_timeout(self) -> bool:
+        """Return whether the other nodes have had the whole timeout, in running time."""
+        return self.running_time - self._restart_time >= self._timeout_s
+
+    def allows_extension(self) -> bool:
+        """Return whether an extension of at most GRACE_PERIOD_S compensates for the time that pauses have taken."""
+        return self._wake_time - self._start_time <= self.running_time - self._restart_time + GRACE_PERIOD_S

@@ -168,4 +168,5 @@ class HeaderReader:
                 self._verify_certificate(witness, other)
                 check_same_block(certified, other)
 
-        return len(Call(self.nodes, READ, MAX_FANOUT, self.nodes.request_timeout_s, ask_witness).collect_answers())
+        call = Call(self.nodes, READ, MAX_FANOUT, self.nodes.request_timeout_s, ask_witness, awaits_overdue_nodes=True)
+        return len(call.collect_answers())

@@ -10,7 +10,7 @@ from functools import partial
 from typing import Generic, Self, TypeVar
 
 from .answer_wait import FULL_WAIT_S, AnswerWait
-from .deadlines import compute_step_deadline
+from .deadlines import GRACE_PERIOD_S, compute_step_deadline
 from .errors import (
     ApiError,
     ConflictError,
@@ -89,7 +89,10 @@ class Call(Generic[T]):
         timeout_s: float,
         attempt: Callable[[Node], T],
         first_url: str | None = None,
+        *,
+        awaits_overdue_nodes: bool = False,
     ) -> None:
+        self._awaits_overdue_nodes = awaits_overdue_nodes
         self._nodes, self._kind, self._attempt, self._first_url = nodes, kind, attempt, first_url
         self._deadline = compute_step_deadline(timeout_s)
         self._timeout_s = self._deadline - time.monotonic()
@@ -122,7 +125,7 @@ class Call(Generic[T]):
         """Return at least one answer, by URL. Raise an error that is not retryable only if every node gives one."""
         self._budget.add_credit(self._kind.transaction_count or 1)
         try:
-            while not (is_complete := self._is_complete()) and self._wait.advance_clock() < self._deadline:
+            while not (is_complete := self._is_complete()) and self._has_time_left():
                 self._start_attempts()
                 try:
                     self._record_result(*self._results.get(timeout=self._compute_wait()))
@@ -132,15 +135,19 @@ class Call(Generic[T]):
                 self._hedge_if_late()
         finally:
             self._ended.set()
-        is_success = is_complete or (bool(self._answers) and self._wait.has_run_for_half_of_timeout())
-        self._mark_silent_nodes(is_success)
-        if not is_success:
+        self._mark_silent_nodes(is_complete)
+        if not is_complete:
             reasons = dict.fromkeys(self._start_times, "no result") | self._errors
             details = "; ".join(f"{url}: {reason}" for url, reason in reasons.items())
             raise UnavailableError(f"no verified result before the timeout; {details}")
         return self._answers
 
+    def _has_time_left(self) -> bool:
+        return self._wait.advance_clock() < self._deadline or (bool(self._answers) and self._wait.allows_extension())
+
     def _is_complete(self) -> bool:
+        if self._answers and self._wait.has_run_for_timeout():
+            return True
         return len(self._answers) >= self._expected_count or self._get_remaining_wait() <= 0
 
     def _mark_silent_nodes(self, is_success: bool) -> None:
@@ -156,6 +163,9 @@ class Call(Generic[T]):
         """A record is not renewed, so that a node that has become slow instead of silent is awaited again."""
         if self._is_read_at_several_nodes and not self._is_known_silent(url):
             self._nodes.set_silence(url, duration_s)
+
+    def _was_awaited(self, url: str) -> bool:
+        return self._is_known_silent(url) or (self._nodes.health[url].is_overdue and not self._awaits_overdue_nodes)
 
     def _is_known_silent(self, url: str) -> bool:
         return self._nodes.get_silence_s(url) >= self._wait.required_silence_s
@@ -181,6 +191,7 @@ class Call(Generic[T]):
         self._wait.record_answer()
         if self._is_read_at_several_nodes:
             self._nodes.set_silence(url, 0)
+            self._nodes.health[url].is_overdue = self._wait.get_waited_s() >= STALL_TIMEOUT_S
         if not self._latencies:
             return
         self._latencies.record_latency(latency_s := time.monotonic() - start_time)
@@ -194,8 +205,9 @@ class Call(Generic[T]):
         """Return the seconds until the next timer."""
         now = time.monotonic()
         probe_time = min(self._start_times.values(), default=now) + PROBE_INTERVAL_S
-        timers = [self._deadline, now + self._get_remaining_wait(), max(probe_time, now + TIMER_INTERVAL_S)]
-        timers += [value for value in (self._hedge_time, self._backoff_end, *self._retry_times.values()) if value > now]
+        timers = [now + self._get_remaining_wait(), max(probe_time, now + TIMER_INTERVAL_S)]
+        event_times = (self._deadline, self._hedge_time, self._backoff_end, *self._retry_times.values())
+        timers += [value for value in event_times if value > now]
         return max(0, min(timers) - now)
 
     def _select_node(self) -> str | None:
@@ -228,7 +240,9 @@ class Call(Generic[T]):
         self._nodes.workers.start_task(partial(self._run_attempt, url))
 
     def _run_attempt(self, url: str) -> None:
-        node = Node(self._nodes.http, url, self._nodes.request_timeout_s, self._deadline, self._ended)
+        # A pause can extend a request to several nodes.
+        deadline = self._deadline + (GRACE_PERIOD_S if self._expected_count > 1 else 0)
+        node = Node(self._nodes.http, url, self._nodes.request_timeout_s, deadline, self._ended)
         try:
             self._results.put((url, (self._attempt(node),)))
         except Exception as error:
@@ -245,7 +259,7 @@ class Call(Generic[T]):
             return
         result = require_recoverable(result)
         # A request that the call's own deadline interrupted stays open, and says less than the node's earlier error.
-        if now >= self._deadline:
+        if now >= self._deadline + GRACE_PERIOD_S or not self._has_time_left():
             self._errors.setdefault(url, result)
             return
         # The timeouts of a connection include the client's pauses, so their expiry can say nothing about the node.
@@ -314,6 +328,9 @@ class Call(Generic[T]):
         """Return how many more seconds of running time the call waits for further answers (K4)."""
         if not self._answers or (len(self._answers) == 1 and self._select_node()):
             return math.inf
-        short_wait_s = self._kind.hedge_delay_s / 4
-        waits_s = (short_wait_s if self._is_known_silent(url) else FULL_WAIT_S for url in self._start_times)
+        available_urls = set(filter(self._nodes.is_available, self._start_times))
+        is_minority = len(self._answers) < len(self._start_times) or len(self._answers) <= len(available_urls)
+        if is_minority or not all(map(self._was_awaited, self._start_times)):
+            return FULL_WAIT_S - self._wait.get_waited_s()
+        waits_s = (self._kind.hedge_delay_s / (1 if url in available_urls else 4) for url in self._start_times)
         return max(waits_s, default=0) - self._wait.get_waited_s()

@@ -93,6 +93,8 @@ class Health:
 
     unavailable_until: float = 0.0
     silence: Silence = field(default_factory=Silence)
+    # Whether its latest answer to a read at several nodes came a stall timeout after the first one.
+    is_overdue: bool = False
     backlog_until: float = -math.inf
     next_probe_time: float = -math.inf
     failed_probe_time: float = -math.inf
@@ -200,12 +202,14 @@ class NodeSet:
         health.max_body_size = min(health.max_body_size, max(body_size // 2 + LIST_HEADER.size, MIN_BODY_SIZE))
         return True
 
-    def record_heights(self, heights: Mapping[str, int]) -> None:
-        """Take the proved height of each node's answer to one request."""
-        highest = max(heights.values())
-        self.verified_height = max(self.verified_height, highest)
+    def record_heights(self, heights: Mapping[str, int], arrival_times: Mapping[str, float]) -> None:
+        """Take the proved height and the monotonic arrival time of each node's answer to one request."""
+        highest_url = max(heights, key=heights.__getitem__)
+        self.verified_height = max(self.verified_height, heights[highest_url])
         for url, height in heights.items():
-            self.set_available(url, not self._is_lagging(height, highest))
+            # The chain may have grown between the two answers.
+            new_block_count = int(max(0, arrival_times[highest_url] - arrival_times[url]) / self.block_interval_s)
+            self.set_available(url, not self._is_lagging(height + new_block_count, heights[highest_url]))
 
     def _is_lagging(self, height: int, verified_height: int) -> bool:
         return verified_height - height > math.ceil(STALL_TIMEOUT_S / self.block_interval_s)

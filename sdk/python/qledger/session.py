@@ -5,17 +5,16 @@ import re
 import threading
 import time
 from collections.abc import Callable
-from concurrent.futures import wait
 from dataclasses import replace
 from functools import partial
 from typing import TypeVar
 
 from .chain import VerifiedHeader
 from .coalescing import Scheduler
-from .deadlines import CALL_DEADLINE, compute_step_deadline, run_with_deadline
+from .deadlines import CALL_DEADLINE, compute_step_deadline, compute_step_end, run_with_deadline
 from .errors import ApiError, ConflictError, UnavailableError, WrongChainError
 from .headers import HeaderReader, fetch_certified
-from .hedging import MAX_FANOUT, READ, Call, RequestKind, require_recoverable
+from .hedging import MAX_FANOUT, READ, Call, RequestKind
 from .nodes import STALL_TIMEOUT_S
 from .state import ChainState
 from .transport import Node
@@ -32,6 +31,12 @@ def parse_trusted_header(text: str) -> tuple[int, bytes]:
     return int(match[1]), bytes.fromhex(match[2])
 
 
+def record_arrival(arrival_times: dict[str, float], attempt: Callable[[Node], T], node: Node) -> T:
+    answer = attempt(node)
+    arrival_times[node.url] = time.monotonic()
+    return answer
+
+
 class Session:
     def __init__(
         self, headers: HeaderReader, state: ChainState, timeout_s: float, min_height: int, trusted_header: str | None
@@ -40,6 +45,8 @@ class Session:
         self.timeout_s, self._min_height = timeout_s, min_height
         self._trusted_header = None if trusted_header is None else parse_trusted_header(trusted_header)
         self._survey_time: float | None = None
+        # The head before the first of the surveys that have not succeeded. It is not yet compared with later heads.
+        self._uncompared_height = 0
         scheduler = Scheduler(self.nodes.workers)
         self.run_steps, self.run_from_caller = scheduler.run_steps, scheduler.run_from_caller
         # Only its owner can release an RLock, so a call can try that wherever it was interrupted.
@@ -70,8 +77,10 @@ class Session:
     def read_highest(self, attempt: Callable[[Node], T], get_height: Callable[[T], int]) -> T:
         """Like `run_call`, for a read of the current state: ask two nodes and return the higher answer."""
         deadline, fanout = self._start_call(), 2 if self.nodes.count_available() > 1 else 1
+        arrival_times: dict[str, float] = {}
+        attempt = partial(record_arrival, arrival_times, attempt)
         answers = run_with_deadline(deadline, self._collect_answers, READ, fanout, attempt)
-        self.nodes.record_heights({url: get_height(answer) for url, answer in answers.items()})
+        self.nodes.record_heights({url: get_height(answer) for url, answer in answers.items()}, arrival_times)
         self.state.save_head()
         return max(answers.values(), key=get_height)
 
@@ -93,6 +102,8 @@ class Session:
         attempt: Callable[[Node], T],
         max_timeout_s: float = math.inf,
         first_url: str | None = None,
+        *,
+        is_survey: bool = False,
     ) -> dict[str, T]:
         min_height, timeout_s = self.get_verified_height(), min(self.timeout_s, max_timeout_s)
 
@@ -101,7 +112,8 @@ class Session:
                 return attempt(node.replace_min_height(min_height))
 
         try:
-            return Call(self.nodes, kind, fanout, timeout_s, run_attempt, first_url).collect_answers()
+            call = Call(self.nodes, kind, fanout, timeout_s, run_attempt, first_url, awaits_overdue_nodes=is_survey)
+            return call.collect_answers()
         except ApiError as error:
             # Only a proved absence may have this code.
             if error.code == "not_found":
@@ -117,7 +129,7 @@ class Session:
         try:
             # Every call waits for the first survey. A later survey delays only the call that runs it.
             # The margin covers a survey that waits for a silent node until the timeout (K4).
-            wait_s = max(0, deadline + STALL_TIMEOUT_S - time.monotonic()) if self._survey_time is None else 0
+            wait_s = max(0, deadline + 2 * STALL_TIMEOUT_S - time.monotonic()) if self._survey_time is None else 0
             is_locked = self._survey_lock.acquire(timeout=wait_s)
             if not is_locked and self._survey_time is None:
                 raise UnavailableError(f"no node gave a verified header within {self.timeout_s} s")
@@ -136,42 +148,55 @@ class Session:
 
     def _survey_nodes(self, is_local: bool, deadline: float) -> None:
         """Verify the latest header of each listed node, so that one honest node reveals every membership change."""
-        previous_height = self.chain.head.height
+        previous_height, arrival_times = self.chain.head.height, dict[str, float]()
+        self._uncompared_height = self._uncompared_height or previous_height
+
+        def fetch_tip(node: Node) -> VerifiedHeader:
+            return record_arrival(arrival_times, self.headers.fetch_latest_header, replace(node, is_local=is_local))
+
         try:
-            tips = self._collect_answers(
-                READ,
-                MAX_FANOUT,
-                lambda node: self.headers.fetch_latest_header(replace(node, is_local=is_local)),
-                deadline - time.monotonic(),
-            )
+            tips = self._collect_answers(READ, MAX_FANOUT, fetch_tip, deadline - time.monotonic(), is_survey=True)
         except UnavailableError:
             # The next process continues after the last verified transition (K3).
-            self.state.save_head()
+            head, _ = self.chain.get_snapshot()
+            if head and self.chain.is_epoch_end(head.header):
+                self.state.save_head()
             raise
         # A header that a later answer's transition has discarded counts as height 0.
         heights = {url: tip.height if self.chain.get_header(tip.height) == tip else 0 for url, tip in tips.items()}
-        self.nodes.record_heights(heights)
+        self.nodes.record_heights(heights, arrival_times)
         # A probe measures the round trip alone, without the verification of a header.
         for url in heights if len(heights) > 1 else ():
             self.nodes.start_probe(url)
-        url = max(heights, key=heights.__getitem__)
-        linked_heights = range(max(1, self.chain.get_first_trusted_height()), heights[url] - 1)
-        self._compare_ancestors(url, [item for item in {previous_height, *heights.values()} if item in linked_heights])
-        self.chain.committed_height = math.inf
+        self._compare_ancestors(heights, {previous_height, self._uncompared_height}, compute_step_end(deadline))
+        self.chain.committed_height, self._uncompared_height = math.inf, 0
 
-    def _compare_ancestors(self, url: str, heights: list[int]) -> None:
-        """Detect a fork whose tips have different heights. A height may be pruned, so only a conflict fails."""
-        node = Node(self.nodes.http, url, STALL_TIMEOUT_S, time.monotonic() + STALL_TIMEOUT_S)
+    def _compare_ancestors(self, tip_heights: dict[str, int], previous_heights: set[int], deadline: float) -> None:
+        """Detect a fork whose tips have different heights.
 
-        def compare_header(height: int) -> None:
+        A node with the highest tip or its parent must serve the blocks at the lower heights.
+        """
+        first_url = max(tip_heights, key=tip_heights.__getitem__)
+        # The header at `parent_height` was already compared with its child.
+        first_height, parent_height = max(1, self.chain.get_first_trusted_height()), tip_heights[first_url] - 1
+        heights = [item for item in {*previous_heights, *tip_heights.values()} if first_height <= item < parent_height]
+
+        def compare_header(node: Node, height: int) -> None:
+            try:
+                certified = fetch_certified(node, height)
+            except ApiError as error:
+                if error.code == "history_unavailable":
+                    return
+                raise
             with self.state.guard_conflicts():
-                self.headers.verify_header(node, fetch_certified(node, height))
+                self.headers.verify_header(node, certified)
 
-        futures = [self.nodes.workers.submit_task(partial(compare_header, height)) for height in heights]
-        # A name lookup ignores the node's deadline. The margin covers the verification of a late answer.
-        for future in wait(futures, 2 * STALL_TIMEOUT_S).done:
-            if isinstance(error := future.exception(), Exception):
-                require_recoverable(error)
+        def compare_headers(node: Node) -> None:
+            node_heights = heights if tip_heights.get(node.url, 0) >= parent_height else [*heights, parent_height]
+            self.nodes.workers.map_concurrently(partial(compare_header, node.replace_min_height(0)), node_heights)
+
+        if heights:
+            self._collect_answers(READ, 1, compare_headers, deadline - time.monotonic(), first_url)
 
     def _fetch_trusted_header(self, height: int, block_hash: bytes, deadline: float) -> None:
         """Learn the memberships up to the trusted header from a node that has this block."""

@@ -61,6 +61,24 @@ def test_bug_1051_slow_unavailable_node_is_awaited_after_a_majority_has_answered
     assert len(call.collect_answers()) == 3
 
 
+def test_bug_1086_earlier_answer_lags_only_beyond_the_blocks_of_the_delay(network: Network) -> None:
+    nodes = network.create_client(*[network.honest_handler] * 3)._components.nodes
+    heights, arrival_times = (50, 100, 120), (0, 0, 20 * nodes.block_interval_s)
+    nodes.record_heights(dict(zip(nodes.urls, heights, strict=True)), dict(zip(nodes.urls, arrival_times, strict=True)))
+    assert list(map(nodes.is_available, nodes.urls)) == [False, True, True]
+
+
+def test_bug_1086_only_a_survey_awaits_an_overdue_node_again(network: Network) -> None:
+    nodes = network.create_client(*[network.honest_handler] * 3)._components.nodes
+
+    def count_answers(**options: bool) -> int:
+        call = Call(nodes, READ, 3, 30, lambda node: time.sleep(2 * (node.url == nodes.urls[2])), None, **options)
+        return len(call.collect_answers())
+
+    assert [count_answers(), count_answers()] == [3, 2]
+    assert count_answers(awaits_overdue_nodes=True) == 3
+
+
 def test_bug_1052_request_that_expires_in_a_pause_is_repeated(
     network: Network, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
+use crate::deadline::GRACE_PERIOD;
+
 /// A call wakes more often, so the part of an interval above this limit is a pause of the client.
 const MAX_WAKE_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -11,6 +13,7 @@ const MAX_WAKE_INTERVAL: Duration = Duration::from_millis(100);
 pub(super) struct AnswerWait {
     timeout: Duration,
     full_wait: Duration,
+    start: Instant,
     wake_time: Instant,
     pub running_time: Duration,
     /// The running time of the first answer.
@@ -21,10 +24,12 @@ pub(super) struct AnswerWait {
 
 impl AnswerWait {
     pub fn new(timeout: Duration, stall_timeout: Duration) -> Self {
+        let start = Instant::now();
         Self {
             timeout,
             full_wait: stall_timeout * 4,
-            wake_time: Instant::now(),
+            start,
+            wake_time: start,
             running_time: Duration::ZERO,
             first_answer_time: None,
             restart_time: Duration::ZERO,
@@ -60,8 +65,13 @@ impl AnswerWait {
         self.full_wait
     }
 
-    /// Whether the answers count if the timeout ends the wait.
-    pub fn has_run_for_half_of_timeout(&self) -> bool {
-        self.running_time - self.restart_time >= self.timeout / 2
+    /// Whether the other nodes have had the whole timeout, in running time.
+    pub fn has_run_for_timeout(&self) -> bool {
+        self.running_time - self.restart_time >= self.timeout
+    }
+
+    /// Whether an extension of at most [`GRACE_PERIOD`] compensates for the time that pauses have taken.
+    pub fn allows_extension(&self) -> bool {
+        self.wake_time - self.start <= self.running_time - self.restart_time + GRACE_PERIOD
     }
 }

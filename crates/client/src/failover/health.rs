@@ -1,7 +1,7 @@
 //! Decides which nodes are available: those that answer in time, have caught up and do not lag.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures_util::future::join_all;
@@ -28,6 +28,8 @@ pub(super) struct Node {
     unavailable_until_ms: AtomicU64,
     backlog_until_ms: AtomicU64,
     silence: parking_lot::Mutex<Silence>,
+    /// Whether its latest answer to a read at several nodes came a stall timeout after the first one.
+    pub is_overdue: AtomicBool,
     pub timing: parking_lot::Mutex<NodeTiming>,
     /// When the latest probe ended, and its result. Holding the lock makes concurrent requests share one probe.
     last_probe: Mutex<Option<(Instant, Option<Arc<Status>>)>>,
@@ -41,6 +43,7 @@ impl Node {
             unavailable_until_ms,
             backlog_until_ms: 0.into(),
             silence: silence.into(),
+            is_overdue: false.into(),
             timing: Default::default(),
             last_probe: Mutex::default(),
         }
@@ -115,16 +118,21 @@ impl NodeSet {
         self.verified_height.fetch_max(height, Ordering::Relaxed);
     }
 
-    /// Takes the node index and proved height of each answer to one request.
-    pub(crate) fn record_heights(&self, heights: impl Iterator<Item = (usize, Height)> + Clone) {
-        let highest = heights.clone().map(|(_, height)| height).max().unwrap_or(0);
+    /// Takes the node index, proved height and arrival time of each answer to one request.
+    pub(crate) fn record_heights(&self, heights: impl Iterator<Item = (usize, Height, Instant)> + Clone) {
+        let highest = heights.clone().max_by_key(|(_, height, time)| (*height, std::cmp::Reverse(*time)));
+        let Some((_, highest, highest_time)) = highest else { return };
         self.record_verified_height(highest);
-        heights.for_each(|(index, height)| self.set_available(index, !self.is_lagging(height, highest)));
+        for (index, height, time) in heights {
+            self.set_available(index, !self.is_lagging(height, highest, highest_time.saturating_duration_since(time)));
+        }
     }
 
-    fn is_lagging(&self, height: Height, verified_height: Height) -> bool {
+    /// `verified_height` was read `delay` after `height`, and the chain may have grown meanwhile.
+    fn is_lagging(&self, height: Height, verified_height: Height, delay: Duration) -> bool {
         let max_lag = self.options.stall_timeout.div_duration_f64(self.get_block_interval()).ceil() as u64;
-        verified_height.saturating_sub(height) > max_lag
+        let new_block_count = delay.div_duration_f64(self.get_block_interval()) as u64;
+        verified_height.saturating_sub(height) > max_lag.saturating_add(new_block_count)
     }
 
     pub fn get_probe_interval(&self) -> Duration {
@@ -144,7 +152,7 @@ impl NodeSet {
         let status = status.map(Arc::new).filter(|status| {
             status.chain_id == self.chain_id
                 && status.state != NodeState::Syncing
-                && !self.is_lagging(status.height, verified_height)
+                && !self.is_lagging(status.height, verified_height, Duration::ZERO)
         });
         self.set_available(index, status.is_some());
         let has_backlog =

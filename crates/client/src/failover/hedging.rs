@@ -30,6 +30,8 @@ pub(crate) enum Fanout {
     Two,
     /// Up to [`MAX_FANOUT`], unavailable ones included.
     All,
+    /// Like `All`, for a request that detects a second history, and so also awaits the nodes that were overdue (K4).
+    Survey,
 }
 
 /// The latest copy of the request at one node.
@@ -62,6 +64,7 @@ struct Call<'a> {
     pinned_index: Option<usize>,
     worst_pinned_health: NodeHealth,
     expected_count: usize,
+    awaits_overdue_nodes: bool,
     /// How many attempts should be open or answered. Each hedge adds one.
     target_count: usize,
     hedge_count: u32,
@@ -118,9 +121,10 @@ impl NodeSet {
         let expected_count = match fanout {
             Fanout::One => 1,
             Fanout::Two => self.list_indexes(0).filter(|index| self.is_available(*index)).take(2).count().max(1),
-            Fanout::All => self.count_nodes().min(MAX_FANOUT),
+            Fanout::All | Fanout::Survey => self.count_nodes().min(MAX_FANOUT),
         };
         let call = Call::new(self, kind, self.preferred_index.load(Ordering::Relaxed), expected_count);
+        let call = Call { awaits_overdue_nodes: fanout == Fanout::Survey, ..call };
         call.run_attempts(|index| attempt(self.get_node(index).clone())).await
     }
 }
@@ -144,6 +148,7 @@ impl<'a> Call<'a> {
             deadline: start + timeout,
             first_index,
             expected_count,
+            awaits_overdue_nodes: false,
             target_count,
             hedge_count: 0,
             check_time: Instant::now() + HEDGE_CHECK_INTERVAL,
@@ -164,7 +169,7 @@ impl<'a> Call<'a> {
         let (mut requests, mut probes, mut answers) = (FuturesUnordered::new(), FuturesUnordered::new(), Vec::new());
         let mut restarted_index = None;
         loop {
-            let mut wake_time = deadline.min(self.check_time);
+            let mut wake_time = if Instant::now() < deadline { deadline.min(self.check_time) } else { self.check_time };
             while requests.len() + answers.len() < self.target_count
                 && let Some((index, start_time)) = (restarted_index.take().map(|index| (index, Instant::now())))
                     .or_else(|| self.select_node(!answers.is_empty()))
@@ -212,12 +217,12 @@ impl<'a> Call<'a> {
                 () = sleep_until(wake_time) => self.hedge_if_late(requests.len(), answers.len()),
             }
             let now = self.wait.advance_clock();
-            let is_complete =
-                answers.len() >= self.expected_count || self.get_remaining_wait(answers.len()) == Some(Duration::ZERO);
-            if is_complete || now >= deadline {
-                let is_success = is_complete || (!answers.is_empty() && self.wait.has_run_for_half_of_timeout());
-                self.mark_silent_nodes(is_success);
-                return if is_success { Ok(answers) } else { Err(self.build_timeout()) };
+            let is_complete = answers.len() >= self.expected_count
+                || self.get_remaining_wait(answers.len()) == Some(Duration::ZERO)
+                || (!answers.is_empty() && self.wait.has_run_for_timeout());
+            if is_complete || (now >= deadline && (answers.is_empty() || !self.wait.allows_extension())) {
+                self.mark_silent_nodes(is_complete);
+                return if is_complete { Ok(answers) } else { Err(self.build_timeout()) };
             }
         }
     }
@@ -257,11 +262,21 @@ impl<'a> Call<'a> {
         if answer_count == 0 || (answer_count == 1 && self.select_node(true).is_some()) {
             return None;
         }
-        let get_wait = |attempt: &Attempt| match self.is_known_silent(attempt.node_index) {
-            true => self.get_answer_timeout() / 4,
-            false => self.wait.get_full_wait(),
+        let is_available = |attempt: &Attempt| self.node_set.is_available(attempt.node_index);
+        let is_minority = answer_count < self.list_open().count()
+            || answer_count <= self.list_open().filter(|attempt| is_available(attempt)).count();
+        let get_wait = |attempt: &Attempt| {
+            if is_minority || !self.was_awaited(attempt.node_index) {
+                return self.wait.get_full_wait();
+            }
+            self.get_answer_timeout() / if is_available(attempt) { 1 } else { 4 }
         };
         Some(self.list_open().map(get_wait).max().unwrap_or_default().saturating_sub(self.wait.get_waited_time()))
+    }
+
+    fn was_awaited(&self, node_index: usize) -> bool {
+        let is_overdue = self.node_set.nodes[node_index].is_overdue.load(Ordering::Relaxed);
+        self.is_known_silent(node_index) || (is_overdue && !self.awaits_overdue_nodes)
     }
 
     fn is_known_silent(&self, node_index: usize) -> bool {
@@ -362,6 +377,8 @@ impl<'a> Call<'a> {
         self.wait.record_answer();
         if self.is_read_at_several_nodes() {
             self.node_set.set_silence(node_index, Duration::ZERO);
+            let is_overdue = self.wait.get_waited_time() >= self.node_set.options.stall_timeout;
+            self.node_set.nodes[node_index].is_overdue.store(is_overdue, Ordering::Relaxed);
         }
         let Some(position) = self.attempts.iter().position(|attempt| attempt.node_index == node_index) else { return };
         let latency = self.attempts[position].start.elapsed();

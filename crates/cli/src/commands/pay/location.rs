@@ -100,6 +100,12 @@ fn check_unchanged(input_path: &Path, journal_path: &Path) -> Result<()> {
     Ok(())
 }
 
+/// The readable journals that [`link_journal`] has linked, one at a time.
+pub fn read_linked_journals(state_directory: &Path) -> impl Iterator<Item = Journal> {
+    let paths = state_directory.read_dir().into_iter().flatten().flatten().map(|entry| entry.path());
+    paths.filter(|path| path.extension() == Some(EXTENSION.as_ref())).filter_map(|path| read_journal(&path).ok()?)
+}
+
 /// Lets a copy of the file elsewhere on this machine find the journal.
 pub fn link_journal(journal_path: &Path, state_directory: &Path, batch_id: &str) -> Result<()> {
     let link_path = state_directory.join(format_batch_name(batch_id));

@@ -3,11 +3,13 @@
 //! A reference is a hash of its occurrence, so each group of equal transfers takes [`MAX_UNDECIDED_ROWS`] hashes.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
+use std::path::{Path, PathBuf};
 
 use qledger_types::{AccountId, Reference};
 use rayon::prelude::*;
 
 use super::batch::{Order, RowId};
+use super::location::read_linked_journals;
 use crate::output::print_progress;
 
 /// An earlier release sends at most 32 chunks of 4,096 rows that have no result.
@@ -32,6 +34,7 @@ fn select_fields(row: RowId, mask: u8) -> FieldSubset {
 #[derive(Default)]
 pub struct OccurrenceSearch {
     batch_id: String,
+    state_directory: Option<PathBuf>,
     unpaid_fields: HashSet<FieldSubset>,
     /// By group id, the occurrence after the highest one that is known or was found.
     next_occurrences: HashMap<RowId, u32>,
@@ -43,9 +46,15 @@ pub struct OccurrenceSearch {
 }
 
 impl OccurrenceSearch {
-    pub fn new(batch_id: &str, unpaid_rows: &[RowId], known_rows: &HashSet<RowId>) -> Self {
+    pub fn new(
+        batch_id: &str,
+        unpaid_rows: &[RowId],
+        known_rows: &HashSet<RowId>,
+        state_directory: Option<&Path>,
+    ) -> Self {
+        let state_directory = state_directory.map(Path::to_owned);
         let unpaid_fields = unpaid_rows.iter().flat_map(|row| (1..7).map(|mask| select_fields(*row, mask))).collect();
-        let mut search = Self { batch_id: batch_id.into(), unpaid_fields, ..Self::default() };
+        let mut search = Self { batch_id: batch_id.into(), state_directory, unpaid_fields, ..Self::default() };
         known_rows.iter().for_each(|row| search.record_occurrence(*row));
         search
     }
@@ -78,7 +87,24 @@ impl OccurrenceSearch {
         self.are_settled
     }
 
+    /// A reference that derives from another batch id is no row of this batch.
+    fn remove_rows_of_other_batches(&mut self) {
+        for journal in self.state_directory.as_deref().into_iter().flat_map(read_linked_journals) {
+            let Some(other_id) = journal.get_batch_id().filter(|id| *id != self.batch_id) else { continue };
+            for order in journal.get_attempts().iter().filter_map(|attempt| attempt.get_order()) {
+                if let Some(transfers) = self.similar_groups.get_mut(&order.row.get_group_id()) {
+                    transfers.remove(&order.derive_reference(other_id));
+                }
+            }
+        }
+        self.similar_groups.retain(|_, transfers| !transfers.is_empty());
+    }
+
     async fn search_groups(&mut self) {
+        // For fewer groups, reading every journal could take longer than the search.
+        if self.similar_groups.len() > MAX_DISSIMILAR_GROUPS {
+            self.remove_rows_of_other_batches();
+        }
         let dissimilar_groups = std::mem::take(&mut self.dissimilar_groups).into_iter();
         let mut groups = Vec::from_iter(dissimilar_groups.map(|((_, group_id), transfers)| (group_id, transfers)));
         groups.extend(self.similar_groups.drain());

@@ -156,8 +156,10 @@ impl Sender {
             let count = known_counts.entry(row.get_group_id()).or_default();
             *count += u32::from(row.occurrence == *count);
         }
-        let (known_ids, mut search) =
-            (self.list_receipt_ids(), OccurrenceSearch::new(&self.batch_id, unpaid_rows, &known_rows));
+        let (known_ids, mut search) = (
+            self.list_receipt_ids(),
+            OccurrenceSearch::new(&self.batch_id, unpaid_rows, &known_rows, self.client.get_state_directory()),
+        );
         while let Some((header, receipts)) = blocks.try_next().await.with_context(describe_failure)? {
             for receipt in receipts.iter().filter(|receipt| receipt.get_kind() == Some(TransactionKind::Transfer)) {
                 if receipt.get_consumed_payment().is_some() && !known_ids.contains(&receipt.id) {
