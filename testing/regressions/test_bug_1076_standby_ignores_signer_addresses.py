@@ -27,7 +27,17 @@ def move_validator(cluster: Cluster, index: int, rotates_key: bool) -> None:
     cluster.wait_for_blocks(PRIMARY, 3)
 
 
-@mark_known_bug(1076)
+def start_validator_pairs(cluster: Cluster) -> dict[int, int]:
+    """Return the index of each primary's standby."""
+    standbys = {primary: primary + len(cluster.indexes) for primary in cluster.indexes}
+    for primary, standby in standbys.items():
+        command = configure_remote_signer(cluster, cluster.reserve_address(), primary, standby, validator=primary)
+        cluster.start_process(f"signer{primary}", *command)
+    cluster.start_network()
+    cluster.start_nodes(*standbys.values())
+    return standbys
+
+
 @pytest.mark.parametrize(("rotates_keys", "restarts_signer"), [(False, False), (True, True)])
 def test_bug_1076_standby_votes_after_all_other_validators_have_moved(
     rotates_keys: bool, restarts_signer: bool
@@ -49,15 +59,9 @@ def test_bug_1076_standby_votes_after_all_other_validators_have_moved(
             assert poll_until(lambda: cluster.is_voting(STANDBY), FAILOVER_TIMEOUT_S)
 
 
-@mark_known_bug(1076)
 def test_bug_1076_last_standby_votes_while_no_validator_is_at_its_registered_address():
     with Cluster() as cluster:
-        standbys = {primary: primary + len(cluster.indexes) for primary in cluster.indexes}
-        for primary, standby in standbys.items():
-            command = configure_remote_signer(cluster, cluster.reserve_address(), primary, standby, validator=primary)
-            cluster.start_process(f"signer{primary}", *command)
-        cluster.start_network()
-        cluster.start_nodes(*standbys.values())
+        standbys = start_validator_pairs(cluster)
         for primary in (1, 2, 3):
             cluster.kill_processes(primary)
             cluster.wait_until_voting(standbys[primary])
@@ -67,3 +71,13 @@ def test_bug_1076_last_standby_votes_while_no_validator_is_at_its_registered_add
         with check_regression():
             assert poll_until(lambda: cluster.is_voting(standbys[0]), FAILOVER_TIMEOUT_S)
         cluster.wait_for_blocks(standbys[0], 3)
+
+
+@mark_known_bug(1076)
+def test_bug_1076_standbys_vote_after_a_simultaneous_failover():
+    with Cluster() as cluster:
+        standbys = start_validator_pairs(cluster)
+        cluster.wait_for_blocks(0, REPORT_BLOCK_COUNT)
+        cluster.kill_processes(*standbys)
+        with check_regression():
+            assert poll_until(lambda: all(map(cluster.is_voting, standbys.values())), FAILOVER_TIMEOUT_S)

@@ -34,6 +34,7 @@ struct Target {
     /// `None` for a seed.
     key: Option<PublicKey>,
     address: String,
+    is_fallback: bool,
 }
 
 pub(crate) async fn supervise_dialers(context: Context) {
@@ -41,9 +42,14 @@ pub(crate) async fn supervise_dialers(context: Context) {
     let mut dialers: HashMap<Target, AbortHandle> = HashMap::new();
     loop {
         let validators = shared.peers.read().validators.clone();
-        let validators = validators.into_iter().map(|(key, address)| Target { key: Some(key), address });
-        let seeds = shared.config.seeds.iter().map(|address| Target { key: None, address: address.clone() });
-        let targets: HashSet<_> = validators.chain(seeds).collect();
+        let validators =
+            validators.into_iter().map(|(key, address)| Target { key: Some(key), address, is_fallback: false });
+        let seeds = shared.config.seeds.iter().map(|address| Target {
+            key: None,
+            address: address.clone(),
+            is_fallback: false,
+        });
+        let targets: HashSet<_> = validators.chain(seeds).chain(list_fallback_targets(shared)).collect();
         let addresses: HashSet<_> = targets.iter().map(|target| target.address.as_str()).collect();
         shared.resolver.retain_names(|name| addresses.contains(name));
         shared.peers.write().incompatible_versions.retain(|address, _| addresses.contains(address.as_str()));
@@ -57,8 +63,18 @@ pub(crate) async fn supervise_dialers(context: Context) {
     }
 }
 
+fn list_fallback_targets(shared: &Shared) -> Vec<Target> {
+    let peers = shared.peers.read();
+    let addresses = peers.fallback_addresses.iter().map(|(key, address)| (*key, address.to_string()));
+    addresses
+        .filter(|(key, address)| !peers.pinned_validators.contains(key) && peers.validators.get(key) != Some(address))
+        .filter(|(key, _)| !peers.former_keys.values().any(|former_key| former_key == key))
+        .map(|(key, address)| Target { key: Some(key), address, is_fallback: true })
+        .collect()
+}
+
 async fn run_dialer(context: Context, target: Target) {
-    match target.key {
+    match target.key.filter(|_| !target.is_fallback) {
         Some(key) => {
             _ = tokio::join!(maintain_session(&context, &target), discover_validator(&context, key, &target.address))
         }

@@ -177,6 +177,26 @@ impl Network {
         self.0.peers.write().pinned_validators = validators.into_iter().collect();
     }
 
+    /// Replaces the addresses that are dialed in addition to the registered ones (N27).
+    pub fn set_fallback_addresses(&self, addresses: Vec<(PublicKey, SocketAddr)>) {
+        let mut peers = self.0.peers.write();
+        if peers.fallback_addresses != addresses {
+            peers.fallback_addresses = addresses;
+            self.0.validators_changed.notify_one();
+        }
+    }
+
+    /// The connected validators' addresses, ordered by key. It omits pinned ones, which may be valid only on this host.
+    pub fn list_validator_addresses(&self) -> Vec<(PublicKey, SocketAddr)> {
+        let peers = self.0.peers.read();
+        let sessions = peers.iterate_open_sessions().map(|session| (session.peer, session.get_listen_address()));
+        let mut addresses: Vec<_> = sessions
+            .filter(|(key, _)| peers.validators.contains_key(key) && !peers.pinned_validators.contains(key))
+            .collect();
+        addresses.sort();
+        addresses
+    }
+
     /// Replaces the keys that are served in addition to the validators.
     pub fn set_observers(&self, observers: impl IntoIterator<Item = PublicKey>) {
         self.0.peers.write().set_observers(observers.into_iter().collect());

@@ -19,6 +19,8 @@ pub(crate) struct PeerTable {
     pub validators: HashMap<PublicKey, String>,
     /// The validators that are dialed at no reported address (N26).
     pub pinned_validators: HashSet<PublicKey>,
+    /// Further addresses to dial, each with its expected key (N27). They grant no role.
+    pub fallback_addresses: Vec<(PublicKey, SocketAddr)>,
     /// Whether the membership has the own key.
     pub is_validator: bool,
     observers: HashSet<PublicKey>,
@@ -42,6 +44,7 @@ impl PeerTable {
             max_unknown_peers,
             validators: HashMap::new(),
             pinned_validators: HashSet::new(),
+            fallback_addresses: Vec::new(),
             is_validator: false,
             observers: HashSet::new(),
             seed_keys: BTreeMap::new(),

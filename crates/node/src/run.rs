@@ -26,7 +26,7 @@ use crate::logging::{PeerLog, install_subscriber};
 use crate::metrics::Metrics;
 use crate::node::Node;
 use crate::programs::Programs;
-use crate::signer::RemoteSigner;
+use crate::signer::{RemoteSigner, run_address_exchange};
 use crate::state_sync::{close_ledger, has_unconfirmed_header, supervise_ledger};
 use crate::sync_server::SyncServer;
 use crate::thread_limit::check_thread_limit;
@@ -175,6 +175,8 @@ pub(crate) fn start_node(config: Config, interceptor: Arc<dyn Interceptor>) -> R
         signer.set_lacks_trusted_header(has_unconfirmed_header(&node)?);
         signer.set_isolation_check(move || weak_node.upgrade().is_none_or(|node| node.is_isolated()));
         signer.set_loss_handler(build_signer_loss_handler(Arc::downgrade(&node)));
+        let weak_node = Arc::downgrade(&node);
+        std::thread::Builder::new().name("signer-address".into()).spawn(move || run_address_exchange(&weak_node))?;
     }
     let driver_node = node.clone();
     std::thread::Builder::new().name("replica".into()).spawn(move || run_driver(driver_node, receivers))?;

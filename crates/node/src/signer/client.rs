@@ -14,7 +14,9 @@ use qledger_signer::{Output, Request, Response};
 use qledger_types::{Hash, Header, KeyError, PublicKey, Signature, SigningKey};
 use serde::{Deserialize, Serialize};
 
-use super::wire::{BUSY_REASON, Hello, KeyRequest, Purpose, SignatureReply, WIRE_VERSION, read_frame, write_frame};
+use super::wire::{
+    BUSY_REASON, Hello, KeyRequest, PeerAddresses, Purpose, SignatureReply, WIRE_VERSION, read_frame, write_frame,
+};
 use crate::key_file::open_tested_key;
 
 /// Also the delay between two attempts to connect.
@@ -123,7 +125,11 @@ impl RemoteSigner {
         self.is_connected.load(Ordering::Relaxed)
     }
 
-    fn send_key_request(&self, request: &KeyRequest) -> Result<SignatureReply> {
+    pub(super) fn exchange_addresses(&self, addresses: PeerAddresses) -> Result<PeerAddresses> {
+        self.send_key_request(&KeyRequest::ExchangeAddresses(addresses))
+    }
+
+    fn send_key_request<T: BorshDeserialize>(&self, request: &KeyRequest) -> Result<T> {
         let mut stream = self.key_stream.lock();
         exchange_frames(&mut stream, request).inspect_err(|_| self.is_connected.store(false, Ordering::Relaxed))
     }
@@ -164,7 +170,7 @@ impl RemoteSigner {
     fn send_heartbeat(&self) -> Result<()> {
         let is_isolated = self.isolation_check.get().is_none_or(|is_isolated| is_isolated())
             || self.lacks_trusted_header.load(Ordering::Relaxed);
-        if self.send_key_request(&KeyRequest::Heartbeat { is_isolated }).is_err() {
+        if self.send_key_request::<SignatureReply>(&KeyRequest::Heartbeat { is_isolated }).is_err() {
             let stream = self.open_stream(Purpose::Key, KEY_TIMEOUT)?;
             let mut key_stream = self.key_stream.lock();
             *key_stream = Some(stream);
@@ -181,7 +187,7 @@ impl SigningKey for RemoteSigner {
     }
 
     fn sign_message(&self, message: &[u8]) -> Result<Signature, KeyError> {
-        let reply = self.send_key_request(&KeyRequest::Sign(message.into()));
+        let reply = self.send_key_request::<SignatureReply>(&KeyRequest::Sign(message.into()));
         let signature = reply.and_then(|reply| reply.context("the reply is empty")?.map_err(anyhow::Error::msg));
         signature.map_err(|error| KeyError(format!("the signer at {} did not sign: {error:#}", self.config.address)))
     }

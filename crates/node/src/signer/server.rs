@@ -13,6 +13,7 @@ use qledger_network::Tls;
 use qledger_storage::DataDirectory;
 use qledger_types::{ChainVerifier, Genesis, Hash, PublicKey, Signature, SigningKey};
 
+use super::address_store::AddressStore;
 use super::local::LocalSigner;
 use super::wire::{
     BUSY_REASON, Hello, KeyRequest, Purpose, SignatureReply, WIRE_VERSION, is_batch_or_handshake, read_frame,
@@ -72,6 +73,7 @@ pub struct SignerServer {
     signer: Mutex<LocalSigner>,
     client: Mutex<Client>,
     last_client_path: PathBuf,
+    address_store: AddressStore,
 }
 
 impl SignerServer {
@@ -103,6 +105,7 @@ impl SignerServer {
                 sockets: Default::default(),
             }),
             last_client_path,
+            address_store: AddressStore::open(&data_directory)?,
         }))
     }
 
@@ -167,18 +170,19 @@ impl SignerServer {
                     let response = response.inspect_err(|error| drop(failure_sender.try_send(anyhow!("{error:#}"))))?;
                     write_frame(&mut stream, &response)?;
                 }
-                Purpose::Key => {
-                    let reply: SignatureReply = match read_frame(&mut stream)? {
-                        KeyRequest::Sign(message) => Some(self.sign_message(&message)),
-                        KeyRequest::Heartbeat { is_isolated: true } => None,
-                        KeyRequest::Heartbeat { is_isolated: false } => {
+                Purpose::Key => match read_frame(&mut stream)? {
+                    KeyRequest::Sign(message) => write_frame(&mut stream, &Some(self.sign_message(&message)))?,
+                    KeyRequest::Heartbeat { is_isolated } => {
+                        if !is_isolated {
                             let mut client = self.client.lock();
                             client.has_reached_validator |= client.incarnation == hello.incarnation;
-                            None
                         }
-                    };
-                    write_frame(&mut stream, &reply)?;
-                }
+                        write_frame(&mut stream, &SignatureReply::None)?;
+                    }
+                    KeyRequest::ExchangeAddresses(addresses) => {
+                        write_frame(&mut stream, &self.address_store.exchange_addresses(addresses))?;
+                    }
+                },
             }
             self.client.lock().last_frame_time = Instant::now();
         }

@@ -28,7 +28,11 @@ pub(super) enum KeyRequest {
         is_isolated: bool,
     },
     Sign(Vec<u8>),
+    /// Replaces the signer's list, unless it is empty. The reply is that list instead of a [`SignatureReply`].
+    ExchangeAddresses(PeerAddresses),
 }
+
+pub(super) type PeerAddresses = Vec<(qledger_types::PublicKey, std::net::SocketAddr)>;
 
 pub(super) type SignatureReply = Option<Result<qledger_types::Signature, String>>;
 
