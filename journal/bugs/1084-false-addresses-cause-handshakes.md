@@ -13,8 +13,11 @@ A loopback, unspecified or link-local address counts only from a peer that has o
 | Ask validators first | None has an address for a validator that is down, so the other peers would still be asked. Never asking them fails if the only common peer is a seed |
 | Addresses that the validator signs | It needs new messages for peers and the signer, and an advertised address on each standby |
 
-**What remains.** A peer still selects any other address, including a private one, for one handshake per 16 s and missing validator.
-
 **Tests.** `test_bug_1084_*` in `crates/network`. The one for local addresses calls the predicate, and opens no socket.
 
 **Cost** (counted). After a long partition, two standbys that never had a session can connect up to 16 s later.
+
+## Open
+
+A peer still selects any other address, including a private one, for one handshake per 16 s and missing validator.
+`test_bug_1084_address_that_the_validator_never_announced_is_not_dialed` is expected to fail.

@@ -73,3 +73,18 @@ async fn test_bug_1084_false_answers_are_dialed_with_exponential_backoff() {
     proxy.set_target(&standby);
     wait_for_session(&observer, &standby).await;
 }
+
+/// Only the reporter names the proxy's address.
+#[tokio::test]
+#[should_panic(expected = "known issue 1084")]
+async fn test_bug_1084_address_that_the_validator_never_announced_is_not_dialed() {
+    let [reporter, standby, observer, bystander] = [0, 1, 2, 3].map(|index| Node::spawn(build_config(index)));
+    let proxy = Proxy::connect_nodes(&reporter, &standby).await;
+    proxy.set_target(&bystander);
+    let (initial_count, start_time) = (proxy.get_connection_count(), Instant::now());
+    observer.network.set_validators([reporter.get_entry(), (standby.key, UNREACHABLE_ADDRESS.to_owned())]);
+    while start_time.elapsed() < Duration::from_secs(60) {
+        assert_eq!(proxy.get_connection_count(), initial_count, "known issue 1084: the reported address was dialed");
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+}
