@@ -1,4 +1,4 @@
-# Bug 1011: after a dispute that lacks only Q3, finality resumes up to 14 s after the patch (open)
+# Bug 1011: after a dispute that lacks only Q3, finality resumes up to 14 s after the patch
 
 A model tester found it with a history checker, whose limit for a recovery is 10 s. It is a regression: the C15 extension came with da72d884.
 
@@ -15,10 +15,15 @@ After a halt of 75 s, they were patched with `qledger swap --program`, 0.5 s int
 `poll_extended_deadline` therefore adds the C15 extension, which expires in every round and doubles up to 10 s, to a timeout that grows to 4 s.
 A patched validator has already prevoted, and still waits for that deadline.
 
-**Why it is open.** The delay is bounded, and no time was left to test a change of the consensus timeouts. No fix was tried.
+**Fix.** A validator whose primary executor now contradicts its own prevote precommits `nil` after the timeout of C10, without the extension. It cannot prevote the new result in this round.
+Once a third of the stake has done so, the others time out (C13). The proofs of S1 to S3 use no deadline, and a prevote quorum still has precedence.
 
-**Fix to try.** Skip the extension, or precommit nil at once, if the primary executor was replaced after the prevote and now has another result.
-Alternatively, extend for a result that lacks only Q3 only while a cross-check can still attest it (C12). `test_bug_802_*` must still pass.
+| Other option, compared by reasoning | Result |
+|---|---|
+| Precommit `nil` at once | Saves up to 4 s more, but the validator could not precommit a quorum for its new result that forms within the timeout |
+| Extend only while a cross-check can still attest the result | A node does not know the state of other validators' cross-checks, so bug 802 could return |
 
-**Test.** `testing/regressions/test_bug_1011_*.py`. The case `collusion` is marked as expected to fail, and `no_collusion` is its control.
-They measured 12.93 s and 0.47 s, in one run each. Unlike the tester's wrong result, the test's also fails the node's own check (V26), so a fix must not depend on that check.
+**Test.** `testing/regressions/test_bug_1011_*.py`. The case `collusion` measured 13.16 s without the fix and 2.92 s with it, in one run each on a loaded machine.
+`test_bug_1011_*` in `crates/consensus/src/tests.rs` checks the deadline. 4,000 new simulator seeds, from 731,100,000, passed.
+
+**Cost** (not measured). One lookup of the block's status in each step between a prevote and its precommit.

@@ -8,7 +8,6 @@ from cluster import Cluster, finish_command
 from cluster_operations import has_dispute, wait_for_round
 from devnet_process import find_program
 from polling import wait_for_value
-from regression import check_regression, mark_known_bug
 
 RECOVERY_LIMIT_S = 10
 # The C15 extension reaches its maximum within this time.
@@ -21,7 +20,7 @@ CORRECT_INDEX = 1
     "faulty_implementations",
     [
         pytest.param({0: "flat"}, id="no_collusion"),
-        pytest.param({0: "flat", 2: "paged", 3: "tree"}, id="collusion", marks=mark_known_bug(1011)),
+        pytest.param({0: "flat", 2: "paged", 3: "tree"}, id="collusion"),
     ],
 )
 def test_bug_1011_finality_resumes_within_the_limit_after_a_patch(faulty_implementations):
@@ -50,5 +49,4 @@ def test_bug_1011_finality_resumes_within_the_limit_after_a_patch(faulty_impleme
         cluster.wait_for_height(halted_height + 1, CORRECT_INDEX)
         recovery_s = time.monotonic() - patch_time
         print(f"recovery_s={recovery_s:.2f}")
-        with check_regression():
-            assert recovery_s <= RECOVERY_LIMIT_S
+        assert recovery_s <= RECOVERY_LIMIT_S

@@ -380,7 +380,7 @@ impl<E: Environment> Step<'_, E> {
             return Some(prevote);
         }
         if self.votes.get_vote(Phase::Precommit, validator).is_none() {
-            return self.choose_precommit();
+            return self.choose_precommit(validator);
         }
         let (value, attested) = self.find_enlarged_vote(Phase::Precommit, validator)?;
         self.find_round_quorum().map(|_| Instruction::Precommit { choice: Choice::Value(value), attested })
@@ -532,7 +532,7 @@ impl<E: Environment> Step<'_, E> {
     }
 
     /// C10: the value of the round's prevote quorum if this node computed it, and otherwise `nil`.
-    fn choose_precommit(&mut self) -> Option<Instruction> {
+    fn choose_precommit(&mut self, validator: ValidatorId) -> Option<Instruction> {
         if let Some(quorum) = self.find_round_quorum()
             && let BlockStatus::Executed { result, attested, has_passed_check } =
                 self.environment.get_block_status(&quorum.value.block_hash)
@@ -543,7 +543,17 @@ impl<E: Environment> Step<'_, E> {
             return has_passed_check
                 .then_some(Instruction::Precommit { choice: Choice::Value(quorum.value), attested });
         }
-        self.poll_phase_end(Phase::Prevote).then_some(NIL_PRECOMMIT)
+        (self.poll_phase_end(Phase::Prevote) || self.poll_outdated_prevote(validator)).then_some(NIL_PRECOMMIT)
+    }
+
+    /// C15: whether the prevote wait has ended without its extension, and a replaced primary executor contradicts the
+    /// own prevote. Only the next round lets this validator prevote the new result.
+    fn poll_outdated_prevote(&mut self, validator: ValidatorId) -> bool {
+        let own_choice = self.votes.get_vote(Phase::Prevote, validator).map(|vote| vote.choice);
+        let Some(Choice::Value(value)) = own_choice else { return false };
+        let status = self.environment.get_block_status(&value.block_hash);
+        matches!(status, BlockStatus::Executed { result, .. } if result != value.result)
+            && self.machine.round.prevote_deadline_ms.is_some_and(|time_ms| self.deadlines.poll_deadline(time_ms))
     }
 
     /// Returns whether over two thirds voted `nil` in `phase`, or voted anything at least one timeout ago.

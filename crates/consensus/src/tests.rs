@@ -426,6 +426,19 @@ fn test_bug_404_extension_admits_a_late_result_but_no_backdated_block() {
 }
 
 #[test]
+fn test_bug_1011_no_extension_follows_a_prevote_that_the_primary_contradicts() {
+    for (prevoted_value, expected) in [(build_value(0), None), (build_value(1), Some((Phase::Precommit, Choice::Nil)))]
+    {
+        let mut fixture = Fixture::new();
+        (0..5).for_each(|_| _ = measure_prevote_wait_ms(&mut fixture));
+        fixture.add_proposal(None);
+        fixture.add_votes(Phase::Prevote, Choice::Value(prevoted_value), &[0, 1]);
+        let choices = [0, TIMEOUTS.max_ms - 1, 1].map(|delay_ms| get_choice(fixture.poll_after(delay_ms)));
+        assert_eq!(choices, [None, None, expected]);
+    }
+}
+
+#[test]
 fn test_bug_402_only_a_block_that_no_supermajority_prevoted_counts_as_failed() {
     let mut template = Fixture::new();
     template.add_proposal(None);
