@@ -3,6 +3,7 @@
 //! Records are appended in any order, so backfill uses the same path as commit. A segment that holds all of its
 //! blocks and complete manifests is renamed from `.open` to `.log`, so a start scans only the few open ones.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
@@ -70,6 +71,8 @@ struct Segment {
     file: OnceLock<LogFile>,
     /// Empty until the file is scanned. Never locked across a write or a sync.
     slots: Mutex<Vec<Slot>>,
+    /// By the offset of a record that replaced another, the slot before that. Locked after `slots`.
+    replaced_slots: Mutex<BTreeMap<u64, Slot>>,
     /// Locked before `slots`.
     tail: Mutex<Tail>,
 }
@@ -87,13 +90,17 @@ impl Segment {
         if self.heights.contains(&height) {
             let slot = &mut slots[self.get_slot_index(height)];
             let is_plain = matches!(key, Key::PlainBlock { .. } | Key::PlainManifest { .. });
-            match key {
+            let previous = *slot;
+            let is_replacement = match key {
                 Key::PlainBlock { layout, .. } | Key::Block { layout, .. } => {
-                    slot.block = Some((extent, Layout { is_plain, ..layout }))
+                    slot.block.replace((extent, Layout { is_plain, ..layout })).is_some()
                 }
                 Key::PlainManifest { is_complete, .. } | Key::Manifest { is_complete, .. } => {
-                    slot.manifest = Some((extent, ManifestFlags { is_complete, is_plain }))
+                    slot.manifest.replace((extent, ManifestFlags { is_complete, is_plain })).is_some()
                 }
+            };
+            if is_replacement {
+                self.replaced_slots.lock().insert(extent.offset, previous);
             }
         }
     }
@@ -192,7 +199,8 @@ impl BlockLog {
         }
         Arc::clone(segments.get_or_insert(start, || {
             let heights = start..start + SEGMENT_HEIGHTS;
-            Arc::new(Segment { heights, file: OnceLock::new(), slots: Mutex::default(), tail: Mutex::default() })
+            let (file, slots, replaced_slots, tail) = Default::default();
+            Arc::new(Segment { heights, file, slots, replaced_slots, tail })
         }))
     }
 
@@ -341,12 +349,13 @@ impl BlockLog {
         self.load_segment(height).map(drop)
     }
 
-    /// Reads the record that `select` picks, and deletes it if it is damaged.
+    /// Reads the record that `select` picks, and deletes it if it is damaged. It then reads the record which that one
+    /// replaced, because the next scan would restore it unverified.
     fn read_record<M: Copy, T>(
         &self,
         height: Height,
         select: impl Fn(&mut Slot) -> &mut Option<(Extent, M)>,
-        read: impl FnOnce(&LogFile, Extent, M) -> Result<T>,
+        read: impl Fn(&LogFile, Extent, M) -> Result<T>,
     ) -> Result<Option<T>> {
         if !self.has_block(height) {
             return Ok(None);
@@ -357,12 +366,20 @@ impl BlockLog {
         let (Some(file), Some((extent, metadata))) = (segment.file.get(), record) else { return Ok(None) };
         let value = self.monitor.filter_damage(read(file, extent, metadata))?;
         if value.is_none()
-            && let Some(_guard) = self.begin_repair()
+            && let Some(guard) = self.begin_repair()
         {
             let mut tail = segment.tail.lock();
-            self.update_slots(&segment, |slots| _ = select(&mut slots[index]).take_if(|(other, _)| *other == extent));
+            self.update_slots(&segment, |slots| {
+                let record = select(&mut slots[index]);
+                if record.is_some_and(|(other, _)| other == extent) {
+                    *record =
+                        segment.replaced_slots.lock().remove(&extent.offset).and_then(|mut slot| *select(&mut slot));
+                }
+            });
             let result = self.update_name(&segment, &mut tail).and_then(|()| file.delete_record(extent));
             self.monitor.escalate_write_error(result)?;
+            drop((tail, guard));
+            return self.read_record(height, select, read);
         }
         Ok(value)
     }
@@ -427,7 +444,12 @@ impl BlockLog {
 
     pub fn read_receipts(&self, height: Height, indexes: Range<u32>) -> Result<Option<Vec<Receipt>>> {
         let read_receipts = |file: &LogFile, extent, layout: Layout| {
-            self.reader.read_receipts(file, extent, layout, clamp_indexes(indexes, layout.receipt_count as usize))
+            self.reader.read_receipts(
+                file,
+                extent,
+                layout,
+                clamp_indexes(indexes.clone(), layout.receipt_count as usize),
+            )
         };
         self.read_record(height, |slot| &mut slot.block, read_receipts)
     }

@@ -241,3 +241,28 @@ fn test_bug_1064_any_read_of_a_damaged_transaction_repairs_the_batch_and_the_blo
     }
     assert_eq!(failed_readers, [""; 0]);
 }
+
+#[test]
+fn test_bug_1099_a_replaced_record_does_not_restore_a_damaged_block() {
+    let (chain, node) = (build_chain(&[300, 300]), Node::new());
+    let damage_transaction = |height| {
+        damage_pattern(
+            &node.list_files("batches")[0],
+            &chain.get_block(height).batches[2].get_transactions()[82].signature.0,
+        );
+    };
+    let ledger = node.open_ledger(&chain);
+    node.commit_blocks(&ledger, &chain, 1..=2);
+    drop(ledger);
+    // The damage ends the replay, so both blocks get a second record.
+    damage_transaction(1);
+    let ledger = node.open_ledger(&chain);
+    assert_eq!(ledger.get_height(), 0);
+    node.commit_blocks(&ledger, &chain, 1..=2);
+    wait_until("the blocks are indexed", || ledger.get_statistics().unindexed_height_count == 0);
+    damage_transaction(2);
+    assert_eq!(ledger.read_block_batches(2).unwrap(), None);
+    assert_eq!(ledger.list_history_gaps(), [2..=2]);
+    let archive = Archive::open(&node.build_path(""), chain.genesis.compute_chain_id()).unwrap();
+    assert_eq!(archive.list_stored_heights(), [1..=1]);
+}
