@@ -19,7 +19,12 @@ Without a link, it lists every segment below `--from-height`, in parallel, and r
 
 **Test.** `testing/regressions/test_bug_1039_*.py`.
 
+**A wider case**, found by another model tester. A source with only the abandoned branch passed `--to-height=250`, although the listed node served other blocks at its later heights.
+The search for the anchor now records such a height, and an audit without a link then fails. That also refuses a range below the fork, unless a trusted header proves it.
+The test is `test_bug_1039_pruned_range_below_a_contradicted_block_fails`.
+
 ## Open
 
 A source with only an abandoned branch still passes if the listed nodes have pruned all of its heights. Nothing distinguishes it from a lagging store of the kept branch.
+The same holds if a gap separates it from the kept branch (by reading; see [bug 1097](1097-later-gap-fails-audit-of-intact-range.md)).
 `test_bug_1039_store_with_only_the_abandoned_branch_does_not_pass` is marked as expected to fail.

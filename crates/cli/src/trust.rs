@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use qledger_client::{ChainState, Client, ClientError, ClientOptions, StateLocation, VerifiedHeader};
-use qledger_types::{CertifiedHeader, Genesis, TrustedHeader};
+use qledger_types::{CertifiedHeader, Genesis, Hash, TrustedHeader};
 
 use crate::connection::{NetworkArguments, run_async};
 use crate::output::print_progress;
@@ -56,6 +56,9 @@ pub fn confirm_header(
                 format!("{trusted}, from --trusted-header, and {}, from the listed nodes", convert_header(&header));
             return Ok(Confirmation { text, is_from_nodes: true });
         }
+        if has_nodes && trusted.height >= certified.header.height {
+            check_node_agreement(network, genesis, trusted)?;
+        }
         return Ok(Confirmation {
             text: format!("{trusted}, from --trusted-header ({node_failure})"),
             is_from_nodes: false,
@@ -70,6 +73,26 @@ pub fn confirm_header(
         )
     })?;
     Ok(Confirmation { text: format!("{}, from the client state", convert_header(&header)), is_from_nodes: false })
+}
+
+/// Fails if the nodes prove another block at the height of `trusted`, as after a restore that abandoned it.
+fn check_node_agreement(network: &NetworkArguments, genesis: &Genesis, trusted: TrustedHeader) -> Result<()> {
+    let client = build_stateless_client(network, genesis)?;
+    let read_header = read_with_halt_fallback(&client, async || client.get_header(trusted.height).await);
+    match run_async(async { Ok(read_header.await) })? {
+        Ok(header) => check_trusted_hash(trusted, header.block_hash),
+        Err(error) if error.is_fatal() => Err(error.into()),
+        Err(_) => Ok(()),
+    }
+}
+
+pub fn check_trusted_hash(trusted: TrustedHeader, network_hash: Hash) -> Result<()> {
+    ensure!(
+        network_hash == trusted.block_hash,
+        "the listed nodes' history has block hash {network_hash}, expected the trusted header {trusted}; \
+         one of them is of an abandoned or forged branch"
+    );
+    Ok(())
 }
 
 /// Asks the nodes about a block whose own history contains the trusted header, which they may have pruned. Returns

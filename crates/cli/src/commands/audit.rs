@@ -89,6 +89,9 @@ pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
     let mut anchor = Anchor::from_trusted_header(arguments.network.trusted_header, &mut source)?;
     // A data directory has one history, so it needs its anchor only at the end.
     if matches!(source, Source::Store(_)) {
+        if anchor.get_height() >= last_height {
+            anchor.check_other_branch(&arguments.network, &genesis, &mut source)?;
+        }
         anchor.query_nodes(&arguments.network, &genesis, &mut source, last_height)?;
     }
     let mut branch = None;
@@ -153,6 +156,10 @@ pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
+fn describe_missing_ancestor(anchor: TrustedHeader, height: Height) -> String {
+    format!("the audit FAILED at height {height}: the ancestor of block {anchor} is damaged or missing")
+}
+
 impl Auditor {
     fn open_source(&self) -> Result<Source> {
         let mut source = Source::open(&self.arguments.source, self.genesis.compute_chain_id())?;
@@ -197,7 +204,8 @@ impl Auditor {
     fn extend_branch(&mut self, start_height: Height) -> Result<()> {
         let (Some(anchor), Some(_)) = (self.anchor.block, &self.branch) else { return Ok(()) };
         let mut source = self.open_source()?;
-        source.trace_ancestors(anchor, start_height)?;
+        let ancestor = source.trace_ancestors(anchor, start_height)?;
+        ensure!(ancestor.height <= start_height, describe_missing_ancestor(anchor, ancestor.height));
         if let Source::Store(listing) = &source {
             self.branch = Some(listing.branch.clone());
         }
@@ -337,7 +345,16 @@ impl Auditor {
         if anchor.height > last.height {
             print_progress!("following the parent hashes from height {} to {}", anchor.height, last.height);
         }
-        if source.trace_ancestors(anchor, last.height)? != last.block_hash {
+        let ancestor = source.trace_ancestors(anchor, last.height)?;
+        if ancestor.height > last.height {
+            // Another block at that height shows an abandoned branch, which may contain `last`.
+            ensure!(!source.has_other_branch(ancestor)?, describe_missing_ancestor(anchor, ancestor.height));
+            let trusted = self.trusted_header.filter(|trusted| trusted.height < ancestor.height);
+            self.anchor.block = Anchor::from_trusted_header(trusted, source)?.block;
+            self.anchor.gap_height = Some(ancestor.height);
+            return self.link_to_anchor(source, last);
+        }
+        if ancestor != last {
             _ = self.failed_height.set(last.height);
             bail!("it is not in the history of block {anchor}");
         }
@@ -361,11 +378,21 @@ impl Auditor {
         // In a store, this comes first: the confirmation of its abandoned branch would record a conflict with the network.
         let is_linked_first = matches!(source, Source::Store(_)) || self.anchor.get_height() >= last.height;
         let mut is_linked = is_linked_first && self.link_to_anchor(&mut source, last)?;
+        // A gap may have separated the trusted header from `last`.
+        trusted.take_if(|trusted| self.anchor.gap_height.is_some_and(|height| height <= trusted.height));
         let confirmation = confirm_header(&self.arguments.network, &self.genesis, certified, |_| trusted.is_some())?;
         if !is_linked_first && confirmation.is_from_nodes {
             is_linked = self.link_to_anchor(&mut source, last)?;
         }
         if !is_linked {
+            if let Some(height) = self.anchor.mismatch_height {
+                bail!(
+                    "the source's block {height} is not that of the listed nodes, and nothing proves that the histories \
+                     diverge above height {} {}",
+                    last.height,
+                    self.anchor.describe_failure()
+                );
+            }
             print_progress!(
                 "warning: heights {} to {} have only their certificates, and no hash chain to a proved header {}",
                 self.anchor.get_height().max(start_height) + 1,
@@ -373,7 +400,10 @@ impl Auditor {
                 self.anchor.describe_failure()
             );
             // An abandoned branch has certificates too, and the kept one may end below the audited heights.
-            let segments = self.anchor.get_height() / SEGMENT_HEIGHTS + 1..=start_height / SEGMENT_HEIGHTS;
+            // The ranges have checked their own heights, unless they relied on an anchor above a gap.
+            let unchecked_height = if self.anchor.gap_height.is_some() { last.height } else { start_height };
+            self.check_unique_block(&mut source, last.height)?;
+            let segments = self.anchor.get_height() / SEGMENT_HEIGHTS + 1..=unchecked_height / SEGMENT_HEIGHTS;
             segments.into_par_iter().try_for_each_init(
                 || self.open_source(),
                 |source, segment| {

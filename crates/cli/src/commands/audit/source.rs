@@ -110,18 +110,15 @@ impl Source {
         Ok(parent_hash.map(|block_hash| TrustedHeader { height: height - 1, block_hash }))
     }
 
-    /// Selects `anchor` and its ancestors above `height`. Returns the hash of its ancestor at `height`.
-    pub fn trace_ancestors(&mut self, anchor: TrustedHeader, height: Height) -> Result<Hash> {
+    /// Selects `anchor` and its ancestors above `height`. Returns its ancestor at `height`, or the first missing one.
+    pub fn trace_ancestors(&mut self, anchor: TrustedHeader, height: Height) -> Result<TrustedHeader> {
         let mut block = anchor;
-        while block.height > height {
-            block = self.select_block(block)?.with_context(|| {
-                format!(
-                    "the audit FAILED at height {}: the ancestor of block {anchor} is damaged or missing",
-                    block.height
-                )
-            })?;
+        while block.height > height
+            && let Some(parent) = self.select_block(block)?
+        {
+            block = parent;
         }
-        Ok(block.block_hash)
+        Ok(block)
     }
 
     /// Whether the source also has a history without `block`.
