@@ -4,6 +4,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashSet};
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -14,6 +15,7 @@ use rangemap::RangeSet;
 use crate::catalog::Catalog;
 use crate::format::{CATALOG_DIRECTORY, ObjectReference, Volume, compute_hash};
 use crate::history::ArchivedHistory;
+use crate::listing::ArchiveListing;
 use crate::store::{ArchiveError, wait_for_future};
 use crate::uploader::DAMAGE_RETRY_INTERVAL;
 use crate::volume_check::{Certification, SignatureCheck, VolumeCheck};
@@ -49,6 +51,7 @@ struct UnreadCatalog {
 
 #[derive(Default)]
 pub struct VolumeRecovery {
+    has_searched_packs: bool,
     /// Ascending by last height. `None` until the store is listed.
     unread_catalogs: Option<Vec<UnreadCatalog>>,
     candidates: BTreeMap<Priority, Candidate>,
@@ -64,7 +67,27 @@ fn list_missing_heights(archive: &ArchivedHistory, ledger: &Ledger) -> RangeSet<
     (&ledger.list_stored_heights() | &archive.list_heights()).gaps(&published).collect()
 }
 
+/// Makes backfill fetch the blocks above the store's last one in each gap. They may exist only on a peer's disk, and
+/// the store has no catalog before its first volume ends.
+fn require_upload_backlog(archive: &ArchivedHistory, ledger: &Ledger, missing: &RangeSet<Height>) -> Result<()> {
+    let listing = ArchiveListing::new(Arc::clone(&archive.store), ledger.get_chain_id());
+    for gap in missing.overlapping(ledger.get_retention_floor()..Height::MAX) {
+        if let Some(height) = listing.find_last_height_up_to(gap.end - 1)?.filter(|height| gap.contains(height)) {
+            return Ok(ledger.extend_history_start(height + 1)?);
+        }
+    }
+    Ok(())
+}
+
 impl VolumeRecovery {
+    /// The missing heights, or `None` while an unread catalog or a candidate may hold one.
+    pub fn list_unrecoverable_heights(&self, archive: &ArchivedHistory, ledger: &Ledger) -> Option<RangeSet<Height>> {
+        let (unread, missing) = (self.unread_catalogs.as_ref()?, list_missing_heights(archive, ledger));
+        let is_pending = unread.iter().any(|catalog| missing.contains(&catalog.reference.last_height))
+            || self.candidates.values().any(|candidate| missing.overlaps(&candidate.volume.get_heights()));
+        (!is_pending).then_some(missing)
+    }
+
     /// Reads about one object, and returns its length, or `None` if there is nothing to do now.
     pub fn run_step(
         &mut self,
@@ -78,6 +101,10 @@ impl VolumeRecovery {
         if missing.is_empty() {
             *self = Self { fork_height: self.fork_height, ..Self::default() };
             return Ok(None);
+        }
+        if !self.has_searched_packs {
+            require_upload_backlog(archive, ledger, &missing)?;
+            self.has_searched_packs = true;
         }
         if self.read_next_catalog(archive, |catalog| catalog.is_newest)? {
             return Ok(Some(0));

@@ -151,13 +151,12 @@ fn lacks_history(node: &Node, ledger: &Ledger) -> bool {
         return false;
     }
     // Backfill turns a missing block into an incomplete one, so the gaps are read first.
-    let archived = node.archive.as_ref().map(|archive| archive.history.list_heights()).unwrap_or_default();
     let tip = Arc::clone(&ledger.get_head().tip);
-    let lacks_block = if node.config.archive {
-        (&ledger.list_stored_heights() | &archived).gaps(&(1..tip.height + 1)).next().is_some()
-    } else {
-        ledger.get_statistics().unfetched_block_count > 0
-    };
+    let mut covered = ledger.list_stored_heights();
+    if let Some(archive) = &node.archive {
+        covered.extend(archive.history.list_heights().into_iter().chain(archive.history.list_accepted_gaps()));
+    }
+    let lacks_block = covered.gaps(&(1..tip.height + 1)).next().is_some();
     // An observer gets every new block before its batches, so under load it always lacks some that validators have.
     let is_validator = tip.registry.membership.find_by_key(&node.key.get_public_key()).is_some();
     let last_height = if is_validator { tip.height } else { tip.height.saturating_sub(SEGMENT_HEIGHTS) };

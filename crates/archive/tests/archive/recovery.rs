@@ -365,3 +365,35 @@ fn test_bug_1071_upload_continues_while_the_release_waits_for_a_gap() {
     assert!((1..4).contains(&statistics.error_count), "error_count is {}", statistics.error_count);
     assert_eq!(statistics.released_height, 0);
 }
+
+#[test]
+fn test_bug_1096_a_gap_is_accepted_only_if_a_working_store_has_no_block_in_it() {
+    let mut chain = Chain::new(255);
+    chain.time_offset_ms = 2 * qledger_storage::PAYMENT_HORIZON_MS;
+    chain.append_block(3, 10, Vec::new());
+    for has_packs in [false, true] {
+        let (node, config) = build_node();
+        let mut source = Fixture::attach_ledger(node.open_ledger(&chain), node, config);
+        if has_packs {
+            source.node.commit_through_checkpoint(&source.ledger, &chain, 64);
+            source.upload_history();
+        }
+        let node = Node::new();
+        let options = LedgerOptions { genesis_checkpoint: None, ..node.build_options(&chain) };
+        let ledger = Ledger::open_snapshot(options.clone(), chain.write_snapshot(&options)).unwrap();
+        [256, 255].iter().for_each(|height| ledger.insert_block(&chain.get_block(*height).finalized).unwrap());
+        let mut fixture = Fixture::attach_ledger(ledger, node, source.config.clone());
+        // Uploads the two blocks without their batches.
+        fixture.uploader.backfill_timeout = Some(std::time::Duration::ZERO);
+        let unmounted_directory = fixture.get_directory().with_extension("unmounted");
+        fs::rename(fixture.get_directory(), &unmounted_directory).unwrap();
+        assert!(fixture.uploader.run_step().is_err() && fixture.archive.list_accepted_gaps().is_empty());
+        fs::rename(unmounted_directory, fixture.get_directory()).unwrap();
+        fixture.uploader.run_step().unwrap();
+        // The whole gap is required until backfill has stored the block at the history start.
+        assert_eq!(fixture.ledger.list_required_gaps(false).unwrap(), Vec::from_iter(has_packs.then_some(1..=254)));
+        assert!(fixture.archive.list_accepted_gaps().is_empty());
+        fixture.uploader.run_step().unwrap();
+        assert_eq!(fixture.archive.list_accepted_gaps().contains(&200), !has_packs);
+    }
+}
