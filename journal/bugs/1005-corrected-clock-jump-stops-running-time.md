@@ -17,5 +17,6 @@ By reading, pruning nodes also delete almost no payment ids meanwhile, and can e
 | Undo the fix of bug 912 | Restores a second payment |
 
 The second option, with a stored horizon, is the one to try.
+It was reviewed again and not built: it adds a stored format and a second clock to the rule that prevents a second payment, and no time was left to test both with restores and halts.
 
 **Test.** `testing/regressions/test_bug_1005_*.py`, marked as expected to fail.

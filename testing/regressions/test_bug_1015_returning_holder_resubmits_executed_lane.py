@@ -1,12 +1,13 @@
 """A validator that was stopped during a rotation must not resubmit the cleared lane after it has executed."""
 
+import signal
+
 import pytest
 
 from cluster import Cluster
 from cluster_clients import open_account, submit_transactions
 from cluster_operations import prepare_rotation
 from polling import poll_until, wait_for_value
-from regression import check_regression, mark_known_bug
 
 OWNER, HOLDER, BULK_SIZE = 3, 4, 4096
 # The rotation is in one of the next two blocks, which hold at most 64 bulks each.
@@ -14,8 +15,8 @@ BULK_COUNT = 150
 
 
 @pytest.mark.extended("needs several cores")
-@mark_known_bug(1015)
-def test_bug_1015_returning_holder_resubmits_no_executed_transaction():
+@pytest.mark.parametrize("is_paused", [False, True], ids=["stopped", "paused"])
+def test_bug_1015_returning_holder_resubmits_no_executed_transaction(is_paused):
     with Cluster(validator_count=5) as cluster:
         cluster.configure_nodes({"replica.max_timeout_ms": 20_000})
         # The quorum must need neither OWNER nor HOLDER.
@@ -29,15 +30,21 @@ def test_bug_1015_returning_holder_resubmits_no_executed_transaction():
         cluster.stop_processes(1, 2)
         for _ in range(BULK_COUNT):
             submit_transactions(cluster, OWNER, sender.sign_transfers(cluster.get_height(), BULK_SIZE))
-        wait_for_value(lambda: cluster.get_metric(HOLDER, "backlog_transactions") == pending_count)
-        cluster.stop_processes(HOLDER)
+        # A forward that times out is resubmitted, and then counts twice.
+        wait_for_value(lambda: cluster.get_metric(HOLDER, "backlog_transactions") >= pending_count)
+        if is_paused:
+            cluster.signal_processes(signal.SIGSTOP, HOLDER)
+        else:
+            cluster.stop_processes(HOLDER)
         cluster.run_command("membership submit rotation.json --config=nodes/0/node.toml --timeout=1", expected_status=3)
         cluster.start_nodes(1, 2)
         wait_for_value(lambda: cluster.get_balance(1) == balance + pending_count)
         wait_for_value(lambda: cluster.get_metric(0, "backlog_transactions") == 0)
         cluster.wait_for_blocks(0, 5)
-        cluster.start_nodes(HOLDER)
+        if is_paused:
+            cluster.signal_processes(signal.SIGCONT, HOLDER)
+        else:
+            cluster.start_nodes(HOLDER)
         has_duplicates = poll_until(lambda: cluster.get_metric(0, "backlog_transactions") > 0, 15)
         cluster.wait_until_voting(HOLDER)
-        with check_regression():
-            assert not has_duplicates
+        assert not has_duplicates
