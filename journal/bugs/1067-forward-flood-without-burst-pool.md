@@ -22,3 +22,8 @@ Every idle lane can accept one full forward before it sees the others', and in t
 **Cost** (not measured). While such a chain has that backlog, and in the first seconds of a halt, senders seal refused forwards in their own lanes, as with an empty pool.
 
 **Test.** `test_bug_1067_*` in `crates/mempool/tests/rate_quota.rs`. The case without a pool of `test_bug_710_*` there had asserted the faulty result.
+
+## Open
+
+Forwards that reach all idle lanes at once are all accepted. In `test_bug_1067_simultaneous_forwards_*`, an expected failure,
+the transfers behind them need 5 blocks, against 3 after consecutive forwards (simulated with the lanes alone).

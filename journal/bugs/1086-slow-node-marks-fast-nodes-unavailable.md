@@ -16,3 +16,7 @@ Storing a slow answer as a silence would also shorten the surveys of later proce
 
 **Cost.** No further request (counted). Each survey still waits up to 3 s for the slow node.
 An undated payment then needs that node's answer too. With a delay of 2.7 s it settled at a timeout of 6 s, and still failed at 4 s (measured once in each interface).
+
+## Open
+
+That failure at 4 s remains. `test_bug_1086_slow_node_fails_no_undated_payment_with_a_short_timeout` is its expected failure, for the command and the SDK.

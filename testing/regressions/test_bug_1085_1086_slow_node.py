@@ -10,7 +10,10 @@ import uuid
 import pytest
 
 from cluster import Cluster
+from cluster_clients import create_client, create_genesis_sender
 from proxies import TcpProxy, start_http_proxy
+from qledger import Payment, QledgerError, Settled, Transfer
+from regression import check_regression, mark_known_bug
 from test_bug_1051_1052_1053_paused_client import SDK_PROGRAM
 
 
@@ -110,3 +113,26 @@ def test_bug_1086_lookup_does_not_await_a_node_that_was_overdue_in_the_survey(cl
     line = f"transfer --from=1 --to=2 --amount=5 --reference={uuid.uuid4()}"
     cluster.run_command(line, nodes=[0, 1, 2, start_http_proxy(cluster, handle_request)], machine="undated")
     assert lookup_times[1] - lookup_times[0] < 2.8
+
+
+@mark_known_bug(1086)
+@pytest.mark.parametrize("client_kind", ["command", "sdk"])
+def test_bug_1086_slow_node_fails_no_undated_payment_with_a_short_timeout(cluster, client_kind):
+    def check_payment(last_node, timeout_s):
+        nodes, machine, reference = [0, 1, 2, last_node], uuid.uuid4().hex, uuid.uuid4()
+        if client_kind == "command":
+            line = f"transfer --from=1 --to=2 --amount=5 --reference={reference} --timeout={timeout_s}"
+            result = cluster.try_command(line, nodes=nodes, machine=machine)
+            assert result.returncode == 0, result.stderr
+            return
+        key = create_genesis_sender(cluster, 1).key
+        client = create_client(cluster, nodes, machine, timeout_s=timeout_s)
+        try:
+            outcome = client.send_payment(key, Payment(1, reference, Transfer(2, 5)))
+        except QledgerError as error:
+            outcome = error
+        assert isinstance(outcome, Settled), outcome
+
+    check_payment(last_node=3, timeout_s=60)
+    with check_regression():
+        check_payment(last_node=start_slow_proxy(cluster, 2.7), timeout_s=4)

@@ -248,6 +248,36 @@ fn test_bug_1067_lane_without_a_burst_pool_is_congested_except_by_a_halt() {
 }
 
 #[test]
+#[should_panic(expected = "known issue 1067")]
+fn test_bug_1067_simultaneous_forwards_delay_transfers_no_longer_than_consecutive_ones() {
+    let count_blocks_until_settled = |is_simultaneous: bool| {
+        let [initial, mut fixture] = [(); 2].map(|()| {
+            let mut fixture = Fixture::new(4, BACKLOG_LIMIT);
+            fixture.registry.progress.burst_usage = None;
+            fixture.set_window_limit(FULL_BATCH_COUNT * MAX_LIFETIME);
+            fixture.add_transactions(3, FULL_BATCH_COUNT);
+            fixture
+        });
+        // Each owner receives a full forward from validator 3, and then one transfer from its own client.
+        for lane in 0..3 {
+            let owner_view = if is_simultaneous { &initial } else { &fixture };
+            if !owner_view.lanes.is_congested(lane, FULL_BATCH_COUNT) {
+                fixture.add_transactions(lane, FULL_BATCH_COUNT);
+            }
+            fixture.add_transactions(lane, 1);
+        }
+        let block_count = (1..100).find(|_| {
+            fixture.finalize_block();
+            (0..3).all(|lane| fixture.count_held(lane) == 0)
+        });
+        block_count.unwrap()
+    };
+    let [expected_count, block_count] = [false, true].map(count_blocks_until_settled);
+    assert!(expected_count <= 3, "{expected_count} blocks after consecutive forwards");
+    assert!(block_count <= expected_count, "known issue 1067: {block_count} blocks, expected {expected_count}");
+}
+
+#[test]
 fn test_bug_710_full_batch_does_not_wait_for_an_older_backlog_of_another_lane() {
     let mut fixture = Fixture::new(4, BACKLOG_LIMIT);
     // The pool is empty, and each block has capacity for one full batch.
