@@ -316,3 +316,37 @@ Verdicts are from reading, by a model that wrote none of these changes, unless a
 - `test_bug_1026_*[True]` | an expected failure again | justified by the revert (bug 1049), and it has a known issue
 - `keep_branch`, `proxy_node.py` | stops only running nodes; shares one TLS context | as strict
 - `is_running` in `api_node.py`, reviewed by the model tester of bug 1035's fix | waits for the last thread | stricter: a port or lock was still held after 6 of 30 kills before, and after none of 30 with it
+
+## After 913b5352, up to 46adafe2
+
+A model tester that wrote none of these changes read the net diff. Each run below is a single one, unless a count is given.
+
+### Weaker, now restored
+- consensus `test_bug_898_*` | deleted with its rule, although two of its three cases still hold | restored as `test_bug_1072_*`, which expects no prevote in all three
+- simulator `test_bug_889_*` | the clock step of one needed validator replaced that of a third | both now run
+- `test_bug_994_rejoin_waits_*` | gained a `trusted_header`, so no case lacked one | the refusal is checked in both cases. By F8, the later rejoin needs the header
+- `test_bug_953_*stalls_the_search` | its ten calls became concurrent, so one pause could let all pass | consecutive again. Its six pruned times are stricter
+
+### Weaker, justified by a specified rule
+- `vote_checker.rs` | accepts an older block within C8's extension | correct by C8, and stricter without the supermajority's waiver.
+  After a process's first failed round it permits the largest extension, so it would miss a wrong level. The seeded subset need not reach the new counter, which a scripted test requires
+- simulator `test_bug_898_*` | an expected failure again | justified by the revert (bug 1072). Its seeds and limits are the same, and it has a known issue
+- `test_bug_994_emptied_validators_*` | became a test of lagging validators, without the pruned case | F8 forbids the old result. `test_bug_1030_rotated_*` has both cases with a header, and a pruned holder is known issue 1048
+- `test_bug_1030_*a_prefix_of_the_kept_branch[False]` | requires a halt until the header is set (F8), and then the same balance | it fails on 913b5352 at the new assertion
+
+### As strict or stricter
+- marks removed, with the same assertions or more: 911, 931, 963, 990, 999, 1000, 1004, 1009, 1011, 1016, 1020, 1021, 1029, 1031, 1032, 1036, 1037, 1039 to 1046, 1051 to 1053, 1055, 1057, 1059 and 1060
+- `record_former_history` | rotates above the recorded tip | 7 of the 8 earlier cases fail on 913b5352. The other, 1053 in the SDK, also passed there in 1 of 2 runs before this change
+- mempool `test_bug_710_*` | expects congestion without a pool | the old value asserted bug 1067, and `test_bug_1067_*` covers the halt
+- `test_bug_705_*memory*` | 10 s after the allocation, instead of 20 s after the start | only the set-up lost its limit
+- 518, 519, 878, 1034 and 1046 | set-up waits, or parameters instead of a loop | the same workload and limits
+- `test_bug_1015_*` | lost its mark and gained a paused holder. Its set-up accepts a backlog with duplicates | stricter: the final assertion is the same
+- 520, 857 and `only_the_history_with_*` | a further case or assertion | stricter. `test_bug_935_*` compares the hashes as its caller does
+- `equivocation.rs` | only the proposer signs a second proposal, and an early one waits for its parent | the double votes and the checks are the same
+- `mock_network.py` drops a truncated request, `cluster.py` sets `PYTHONPATH`, and the proxies and fixtures gained options | no check changed
+
+### New tests
+Each asserts a result. Those of 1087 and 1088 assert only that a false balance is absent, and all four cases fail on 8f40c612 with that balance.
+
+Every new expected failure in Python is non-strict. The 13 cases that CI selects failed as expected in 3 of 3 runs, on 2 cores of a loaded machine.
+Rust's `should_panic` is strict. The tests of 898 and 1067 are deterministic, and that of 1084 needs one dial within 60 s.

@@ -12,7 +12,8 @@ OBSERVER = 4
 
 
 @pytest.mark.parametrize("is_pruned", [False, pytest.param(True, marks=pytest.mark.extended("waits for pruning"))])
-def test_bug_994_rejoin_waits_while_a_peer_proves_later_blocks(is_pruned):
+@pytest.mark.parametrize("has_trusted_header", [False, True])
+def test_bug_994_rejoin_waits_while_a_peer_proves_later_blocks(is_pruned, has_trusted_header):
     with Cluster("--max-lifetime-ms=5000", interval_ms=50) as cluster:
         add_observer(cluster, OBSERVER)
         cluster.configure_nodes({"storage.checkpoint_interval": 4, "storage.retain_heights": 128}, OBSERVER)
@@ -29,7 +30,7 @@ def test_bug_994_rejoin_waits_while_a_peer_proves_later_blocks(is_pruned):
         # The validators fetch no block of the observer (F7), and need a rejoin without validator 3.
         cluster.configure_nodes({"replica.resolved_fork_height": fork_height}, *range(5))
         # F8 would refuse the rejoin by itself, unless the operators name the genesis as the kept head.
-        cluster.configure_nodes({"trusted_header": genesis_header})
+        cluster.configure_nodes({"trusted_header": genesis_header if has_trusted_header else None})
         for index in range(3):
             shutil.rmtree(cluster.get_data_directory(index))
         cluster.start_nodes(0, 1, 2, OBSERVER)
@@ -40,6 +41,8 @@ def test_bug_994_rejoin_waits_while_a_peer_proves_later_blocks(is_pruned):
             for index in range(3)
         ]
         assert not poll_until(lambda: cluster.get_height(0) > 0, 10), "the validators restarted from the genesis"
+        if not has_trusted_header:
+            return
 
         cluster.stop_processes(OBSERVER)
         assert [finish_command(command).returncode for command in commands] == [0, 0, 0]

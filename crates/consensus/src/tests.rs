@@ -455,3 +455,17 @@ fn test_bug_402_only_a_block_that_no_supermajority_prevoted_counts_as_failed() {
     });
     assert_eq!(counts, [1, 0, 0]);
 }
+
+#[test]
+fn test_bug_1072_prevotes_without_a_quorum_do_not_waive_the_local_clock() {
+    let (value, failed) = (Choice::Value(build_value(0)), Choice::Failed(BLOCK_HASH));
+    for second_choice in [None, Some(failed), Some(value)] {
+        let mut fixture = Fixture::new();
+        fixture.environment.now_ms = 60_000;
+        fixture.add_proposal(None);
+        fixture.environment.now_ms = 1;
+        fixture.add_votes(Phase::Prevote, value, &[0]);
+        second_choice.into_iter().for_each(|choice| fixture.add_votes(Phase::Prevote, choice, &[2]));
+        assert_eq!(get_choice(fixture.poll_after(0)), None, "{second_choice:?}");
+    }
+}

@@ -119,11 +119,20 @@ fn test_bug_411_late_clock_of_a_needed_validator_delays_blocks_by_its_offset() {
 /// Every quorum needs the validator whose clock steps at 3.5 s, until the heal.
 #[test]
 fn test_bug_889_first_block_follows_a_clock_step_of_a_needed_validator_within_31_s() {
+    check_first_block_after_clock_step(23..24);
+}
+
+#[test]
+fn test_bug_889_first_block_follows_a_clock_step_of_a_third_within_31_s() {
+    check_first_block_after_clock_step(15..24);
+}
+
+fn check_first_block_after_clock_step(nodes: std::ops::Range<usize>) {
     let count_blocks = |skew_ms, heal_ms| {
         let outcomes = run_schedules(|scenario| {
             scenario.stakes = (0..24).map(|id| (if id == 23 { 2 } else { id % 2 }, 1)).collect();
             scenario.heal_ms = heal_ms;
-            scenario.script = vec![(3500, ScriptedFault::SetClocks { nodes: vec![23], skew_ms })];
+            scenario.script = vec![(3500, ScriptedFault::SetClocks { nodes: nodes.clone().collect(), skew_ms })];
         });
         Vec::from_iter(outcomes.iter().map(|outcome| outcome.coverage.get_count(Counter::FinalizedBlocks)))
     };

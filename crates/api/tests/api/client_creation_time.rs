@@ -88,7 +88,9 @@ async fn test_bug_953_pruned_creation_time_fails_no_other_payment_while_a_node_i
 #[tokio::test]
 async fn test_bug_953_pruned_creation_time_fails_no_other_payment_while_a_node_stalls_the_search() {
     // One call can succeed by chance, if a pause of this process makes a probe exceed `stall_timeout`.
-    futures_util::future::try_join_all((0..10).map(|_| check_pruned_creation_time(true))).await.unwrap();
+    for _ in 0..10 {
+        check_pruned_creation_time(true).await.unwrap();
+    }
 }
 
 /// One node has pruned all creation times but the last. The other is down, unless it only `stalls_search`.
