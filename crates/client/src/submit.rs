@@ -39,10 +39,22 @@ pub(crate) enum ExpiryPolicy {
     ReportUnknown,
 }
 
+/// An outcome describes the order, which the execution of a cancel has not paid (K18).
+fn convert_cancel(outcome: TransactionOutcome) -> TransactionOutcome {
+    match outcome {
+        TransactionOutcome::Executed(receipt) if receipt.kind == TransactionKind::Cancel => {
+            decide_signing(Action::Cancel, &receipt)
+        }
+        outcome => outcome,
+    }
+}
+
 impl Client {
     /// Sends the same bytes, to further nodes if the result is late, until it is proved or the timeout passes.
     pub async fn submit_transaction(&self, transaction: &Transaction) -> TransactionOutcome {
-        self.submit_chunk(std::slice::from_ref(transaction), ExpiryPolicy::ReadStatement).await.remove(0)
+        convert_cancel(
+            self.submit_chunk(std::slice::from_ref(transaction), ExpiryPolicy::ReadStatement).await.remove(0),
+        )
     }
 
     /// Like [`Self::submit_transaction`], for any count. With over 16, the timeout applies to each step of each
@@ -61,7 +73,7 @@ impl Client {
     async fn submit_chunks(&self, transactions: &[Transaction], policy: ExpiryPolicy) -> Vec<TransactionOutcome> {
         let submit_chunk = |chunk| self.submit_chunk(chunk, policy);
         let chunks = Vec::from_iter(pack_units(transactions, CLIENT_BATCH_TRANSACTIONS).map(submit_chunk));
-        stream::iter(chunks).buffered(MAX_CONCURRENT_CHUNKS).concat().await
+        stream::iter(chunks).buffered(MAX_CONCURRENT_CHUNKS).concat().await.into_iter().map(convert_cancel).collect()
     }
 
     pub(crate) async fn submit_chunk(

@@ -10,7 +10,7 @@ from .errors import QledgerError
 from .groups import Group, build_group_bodies, find_signed_extension
 from .keys import SecretKey
 from .lookup import Results
-from .outcomes import Decided, Outcome, OutcomeUnknown, Rejected, Settled, build_unknown
+from .outcomes import Decided, Outcome, OutcomeUnknown, Rejected, Settled, build_unknown, decide_outcome
 from .records import HOLD_ORDER_PREFIX
 from .references import ReferenceChecker
 from .resolver import INVALID_SIGNATURE, OutcomeResolver
@@ -37,6 +37,13 @@ def has_stale_heights(tracker: Tracker) -> bool:
     """Whether the transaction failed only because the head or the longest lifetime has changed since its signing."""
     is_too_far = tracker.refusal is not None and tracker.refusal.code == "expiry_too_far"
     return tracker.receipt is None and (tracker.is_expired or is_too_far)
+
+
+def convert_cancel(outcome: Outcome) -> Outcome:
+    """An outcome describes the order, which the execution of a cancel has not paid (K18)."""
+    if isinstance(outcome, Settled | Rejected) and outcome.receipt.kind == "cancel":
+        return decide_outcome(CANCEL, outcome.receipt, CANCEL)
+    return outcome
 
 
 def check_stored_bytes(unit: Unit, outcomes: list[Outcome]) -> list[Outcome]:
@@ -152,7 +159,7 @@ class Payer:
                 indexes = slice(start, start + len(unit))
                 outcomes[indexes] = yield from self._submit_extensions(unit, outcomes[indexes])
             start += len(unit)
-        return outcomes
+        return list(map(convert_cancel, outcomes))
 
     def _submit_extensions(self, legs: Sequence[Transaction], outcomes: list[Outcome]) -> Steps[list[Outcome]]:
         """The signers of an expired group have signed extensions, which can settle while the window covers it."""

@@ -15,6 +15,7 @@ from devnet_process import find_program, run_command, run_devnet, wait_until
 from qledger import (
     Action,
     ApiError,
+    Cancel,
     Cancelled,
     Client,
     Defund,
@@ -98,6 +99,13 @@ def test_bug_1062_id_of_a_cancel_has_the_outcome_cancelled(devnet: Devnet, clien
     account, key = devnet.open_funded_account(100)
     outcome = client.cancel_payment(key, account, uuid4())
     assert isinstance(outcome, Cancelled) and client.wait_for_outcome(outcome.receipt.id) == outcome
+
+
+def test_bug_1062_signed_cancel_has_the_outcome_cancelled(devnet: Devnet, client: Client) -> None:
+    account, key = devnet.open_funded_account(100)
+    cancel = client.sign_transaction(key, account, Cancel(), reference=uuid4())
+    outcome = client.submit_transaction(cancel)
+    assert isinstance(outcome, Cancelled) and client.submit_transactions([cancel]) == [outcome]
 
 
 def test_bulks_are_paid_once(devnet: Devnet, client: Client) -> None:

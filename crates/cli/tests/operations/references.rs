@@ -122,6 +122,17 @@ async fn test_bug_1062_id_of_a_cancel_has_the_outcome_cancelled() {
 }
 
 #[tokio::test]
+async fn test_bug_1062_signed_cancel_has_the_outcome_cancelled() {
+    let workspace = Workspace::create();
+    let devnet = workspace.start_devnet();
+    let client = build_client(&devnet);
+    let cancel = client.sign_transaction(1, &TestKey::new(1), Action::Cancel).await.unwrap();
+    let outcome = client.submit_transaction(&cancel).await;
+    assert!(matches!(outcome, TransactionOutcome::Cancelled(_)), "{outcome:?}");
+    assert_eq!(client.submit_transactions(&[cancel]).await, [outcome]);
+}
+
+#[tokio::test]
 async fn resend_of_an_expired_payment_cancels_it() {
     let workspace = Workspace::create();
     let devnet = workspace.start_devnet_with_rules(Some(Rules::default()));
