@@ -9,6 +9,7 @@ reported `rejected`, and then paid the row's correction too.
 
 **Fix.** It also covers the rows that are to be reported as rejected, and the journal's rows that the file lacks. Those include rows that a marker has closed,
 because `--cancel` on the corrected file closes the original. A match gives `unknown`, and nothing is paid.
+A repetition finds the same transfer, so `pay` does not advise one.
 
 **Test.** `test_bug_1061_*` in `testing/regressions`, with a control that has no retry.
 

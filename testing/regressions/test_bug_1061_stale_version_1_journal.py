@@ -65,3 +65,18 @@ def test_bug_1061_row_that_version_1_corrected_is_not_paid_again():
         pay_rows(cluster, "a", ORIGINAL_ROWS, "--journal=journal --retry-rejected")
         with check_regression():
             assert cluster.get_balance(RECIPIENT) - initial_balance == AMOUNT - 1
+
+
+def test_bug_1061_equal_transfer_of_version_1_gives_no_advice_to_repeat():
+    with Cluster("--rule-version=1") as cluster:
+        cluster.start_network()
+        sender = create_genesis_sender(cluster, SENDER)
+        rejected, retry = (sign_version_1(cluster, sender, uuid.uuid4()) for _ in range(2))
+        (cluster.directory / "journal").write_bytes(encode_rejected_journal(rejected))
+        settle_transactions(cluster, 0, [retry])
+        cluster.record_change("upgrade")
+        cluster.wait_for_blocks(0, 3)
+        (cluster.directory / "a.csv").write_text(f"from,to,amount\n{SENDER},{RECIPIENT},{AMOUNT}\n")
+        result = cluster.try_command(f"pay a.csv --total={AMOUNT} --journal=journal --batch-id=batch")
+        assert (result.returncode, "latest --journal" in result.stderr) == (3, True), result.stderr
+        assert "Run the same command again" not in result.stderr

@@ -10,12 +10,13 @@ use std::io::{BufReader, Read};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use qledger_types::{AccountId, Hash, TransactionId, encode};
 
 use super::attempt::{Attempt, Request, Resolution};
 use super::batch::{Order, Registration, RowId};
+use super::equivalent_ids::are_ids_equivalent;
 use super::input::Payment;
 use super::labels::{LabelDigest, compute_label_digest};
 
@@ -82,6 +83,8 @@ pub struct Journal {
     committed_length: u64,
     attempts: Vec<Attempt>,
     batch_id: Option<String>,
+    /// Whether an entry describes a reference that is derived from `batch_id`.
+    depends_on_batch_id: bool,
     registration: Option<Registration>,
     marked_senders: BTreeSet<AccountId>,
     file_deadlines: BTreeSet<u64>,
@@ -110,6 +113,7 @@ impl Journal {
             committed_length,
             attempts,
             batch_id,
+            depends_on_batch_id: false,
             registration,
             marked_senders,
             file_deadlines,
@@ -130,14 +134,28 @@ impl Journal {
         journal.write_header(journal.committed_length)?;
         qledger_files::sync_parent(path)?;
         match &journal.batch_id {
-            Some(actual) => ensure!(actual == batch_id, "it is for batch id {actual:?}, expected {batch_id:?}"),
-            None => journal.append_entry(Entry::BatchId(batch_id.into()))?,
+            Some(actual) if actual == batch_id => {}
+            Some(actual) if !journal.can_replace_batch_id(batch_id) => {
+                bail!("it is for batch id {actual:?}, expected {batch_id:?}")
+            }
+            _ => journal.append_entry(Entry::BatchId(batch_id.into()))?,
         }
         Ok(journal)
     }
 
+    /// A run whose id was refused has stored that id, which must not block the equivalent one that its error prints.
+    pub fn can_replace_batch_id(&self, batch_id: &str) -> bool {
+        !self.depends_on_batch_id
+            && self.get_batch_id().is_some_and(|stored_id| are_ids_equivalent(stored_id, batch_id))
+    }
+
     /// Takes no lock, and writes nothing.
     pub fn read_file(file: File) -> Result<Self> {
+        Self::read_until(file, |_| false)
+    }
+
+    /// Like [`Self::read_file`], but ignores the frames after the first one with which `is_sufficient` holds.
+    pub fn read_until(file: File, is_sufficient: fn(&Self) -> bool) -> Result<Self> {
         let mut reader = BufReader::new(file.try_clone()?);
         let header = Header::deserialize_reader(&mut reader).ok().filter(|header| header.magic == MAGIC);
         let Header { version, chain_id, committed_length, check, .. } = header.context("it is no payment journal")?;
@@ -145,7 +163,7 @@ impl Journal {
         ensure!(check == compute_check(version, committed_length), "its header is damaged");
         let mut journal = Self::new(file, chain_id, committed_length);
         let mut offset = HEADER_BYTES;
-        while offset < committed_length {
+        while offset < committed_length && !is_sufficient(&journal) {
             let length = journal.replay_frame(&mut reader);
             offset += length.with_context(|| format!("it is damaged or truncated at offset {offset}"))?;
         }
@@ -166,6 +184,10 @@ impl Journal {
     }
 
     fn apply_entry(&mut self, entry: Entry) -> Result<()> {
+        self.depends_on_batch_id |= !matches!(
+            entry,
+            Entry::BatchId(_) | Entry::Signed(_) | Entry::Resolved(_) | Entry::Decided(_) | Entry::Labels(_)
+        );
         match entry {
             Entry::Signed(rows) => {
                 for SignedRow { payment, transaction_bytes, replaced_index } in rows {

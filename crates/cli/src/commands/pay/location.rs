@@ -9,7 +9,6 @@ use anyhow::{Context, Result, ensure};
 use qledger_types::{AccountId, Hash, HashTag, Reference};
 
 use super::batch::RowId;
-use super::equivalent_ids::{canonicalize_batch_id, describe_equivalent_id};
 use super::input::PaymentRow;
 use super::journal::Journal;
 use crate::files::{check_version, read_json, replace_shared_file};
@@ -35,10 +34,7 @@ pub fn find_journal(input_path: &Path, state_directory: &Path, batch_id: &str, r
     let batch_path = input_path.with_added_extension(&name);
     let own_path = match read_journal(&default_path)? {
         _ if has_journal(&batch_path) => batch_path,
-        Some(journal) if journal.get_batch_id().is_some_and(|other_id| other_id != batch_id) => {
-            check_distinct_id(&journal, batch_id)?;
-            batch_path
-        }
+        Some(journal) if journal.get_batch_id().is_some_and(|other_id| other_id != batch_id) => batch_path,
         Some(journal) if !journal.get_attempts().is_empty() => {
             if journal.get_batch_id().is_none() {
                 check_unchanged(input_path, &default_path)?;
@@ -58,15 +54,6 @@ pub fn find_journal(input_path: &Path, state_directory: &Path, batch_id: &str, r
         }
         _ => Ok(own_path),
     }
-}
-
-/// Fails if `other_journal` has attempts under an id that is equivalent to `batch_id`.
-fn check_distinct_id(other_journal: &Journal, batch_id: &str) -> Result<()> {
-    if let Some(used_id) = other_journal.get_batch_id().filter(|_| !other_journal.get_attempts().is_empty()) {
-        let is_distinct = canonicalize_batch_id(used_id) != canonicalize_batch_id(batch_id);
-        ensure!(is_distinct, describe_equivalent_id(batch_id, used_id));
-    }
-    Ok(())
 }
 
 /// A file of other senders is either their own batch or a mistake. As a correction, it would close the journal's rows.

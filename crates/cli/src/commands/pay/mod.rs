@@ -31,6 +31,7 @@ use qledger_types::{AccountId, Height};
 
 use self::attempt::Attempt;
 use self::batch::parse_batch_id;
+use self::equivalent_ids::{check_id_offline, check_journaled_ids};
 pub use self::input::read_payments;
 use self::input::{PaymentRow, sum_amounts};
 use self::journal::{Journal, may_hold_attempts};
@@ -38,6 +39,7 @@ use self::location::{find_journal, get_default_path, has_journal, link_journal};
 use self::numbering::pair_rows;
 use self::report::{ReportOptions, Status, has_version_1_results, prepare_result_file, write_results};
 use self::sender::Sender;
+use self::version_1::Version1PaymentError;
 use crate::connection::NetworkArguments;
 use crate::output::{
     ExitStatusContext, UNKNOWN_OUTCOME_STATUS, convert_to_exit_code, default_to_unknown, format_variant, print_line,
@@ -113,9 +115,13 @@ fn pay_file(arguments: &Arguments, input_path: &Path, journal_path: &mut PathBuf
     let rows = read_payments(&arguments.file, arguments.from, arguments.total);
     let rows = rows.with_context(|| format!("cannot use {}, so nothing was sent", arguments.file.display()))?;
     print_totals(&rows);
-    let Some(batch_id) = arguments.batch_id.clone().filter(|_| !arguments.dry_run) else {
+    let Some(batch_id) = arguments.batch_id.clone() else {
         return Ok(ExitCode::SUCCESS);
     };
+    if arguments.dry_run {
+        let journal_path = resolve_path(journal_path).unwrap_or_else(|_| journal_path.clone());
+        return check_id_offline(input_path, &journal_path, &batch_id).map(|()| ExitCode::SUCCESS);
+    }
     let client = arguments.network.build_client(Duration::from_secs(arguments.timeout.into()))?;
     let state_directory = client.get_state_directory().context("the client has no state directory")?;
     let had_journal = has_journal(journal_path);
@@ -131,6 +137,9 @@ fn pay_file(arguments: &Arguments, input_path: &Path, journal_path: &mut PathBuf
         check_lost_journal(journal_path, &result_path)
             .with_exit_status(UNKNOWN_OUTCOME_STATUS, MAY_HAVE_PAID_MESSAGE)?;
     }
+    let directories = [input_path.parent(), journal_path.parent(), Some(state_directory)];
+    let directories = Vec::from_iter(directories.into_iter().flatten());
+    check_journaled_ids(journal_path, &directories, Some(client.get_chain_id()), &batch_id)?;
     prepare_result_file(&result_path).context("nothing was sent")?;
     let journal = Journal::open(journal_path, client.get_chain_id(), &batch_id)
         .and_then(|journal| link_journal(journal_path, state_directory, &batch_id).map(|()| journal))
@@ -147,19 +156,14 @@ fn pay_file(arguments: &Arguments, input_path: &Path, journal_path: &mut PathBuf
         }
         send_payments(&sender).await?;
         let confirmation = sender.confirm_rejections().await;
-        let print_error =
-            |error: &_| print_progress!("cannot verify that no copy has retried the rejected rows: {error:#}");
-        anyhow::Ok(confirmation.inspect_err(print_error).is_ok())
+        anyhow::Ok(confirmation.context("cannot verify that no copy has retried the rejected rows"))
     };
     let runtime = tokio::runtime::Runtime::new()?;
     let result = runtime.block_on(run_until_interrupt(run_batch));
     // Dropping it would wait for the blocking tasks of abandoned calls, such as a write to a stalled disk.
     runtime.shutdown_background();
-    let are_rejections_confirmed = result.unwrap_or_else(|error| {
-        print_progress!("{error:#}");
-        Ok(false)
-    })?;
-    report_results(&sender, &result_path, are_rejections_confirmed)
+    let confirmation = result.unwrap_or_else(|interruption| Ok(Err(interruption)))?;
+    report_results(&sender, &result_path, confirmation.inspect_err(|error| print_progress!("{error:#}")))
 }
 
 fn check_lost_journal(journal_path: &Path, result_path: &Path) -> Result<()> {
@@ -185,7 +189,8 @@ fn write_result_file(sender: &Sender, path: &Path, options: ReportOptions) -> Re
     Ok(counts)
 }
 
-fn report_results(sender: &Sender, path: &Path, are_rejections_confirmed: bool) -> Result<ExitCode> {
+fn report_results(sender: &Sender, path: &Path, confirmation: Result<()>) -> Result<ExitCode> {
+    let are_rejections_confirmed = confirmation.is_ok();
     let options = ReportOptions { are_rejections_confirmed, has_version_1_header: false };
     let counts = write_result_file(sender, path, options)
         .context("run the same command again, which writes the results and pays nobody twice")?;
@@ -198,7 +203,7 @@ fn report_results(sender: &Sender, path: &Path, are_rejections_confirmed: bool) 
         for (group_id, uncertainty) in &uncertain_groups {
             print_progress!("{}", uncertainty.describe_group(*group_id));
         }
-        if uncertain_groups.is_empty() {
+        if uncertain_groups.is_empty() && !confirmation.is_err_and(|error| error.is::<Version1PaymentError>()) {
             print_progress!("Run the same command again to finish. It pays nobody twice.");
         }
         return Ok(UNKNOWN_OUTCOME_STATUS.into());

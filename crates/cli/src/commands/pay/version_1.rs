@@ -7,13 +7,27 @@ use anyhow::{Context, Result, bail, ensure};
 use futures_util::{StreamExt, stream};
 use qledger_client::SentPayments;
 use qledger_schema::ReceiptView;
-use qledger_types::{AccountId, MAX_LIFETIME, TransactionKind};
+use qledger_types::{AccountId, Height, MAX_LIFETIME, TransactionKind};
 
 use super::attempt::Attempt;
 use super::batch::{Order, RowId, build_alias_search};
 use super::matching::map_current_attempts;
 use super::sender::{MAX_CONCURRENT_CHUNKS, Sender};
 use super::unrecorded::MAX_CONCURRENT_SEARCHES;
+
+/// A transfer of rule version 1 equals a row. A repetition of the command finds it again.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "this batch may have been paid under rule version 1: account {from} paid {amount} to account {to} in block \
+     {height}. Continue that batch with its latest --journal. If this one was created after that block, give its \
+     --created-at"
+)]
+pub struct Version1PaymentError {
+    from: AccountId,
+    to: AccountId,
+    amount: u64,
+    height: Height,
+}
 
 impl Sender {
     /// Fails if journaled bytes can still settle beside the unique payments of another copy (K26).
@@ -94,12 +108,7 @@ impl Sender {
         while let Some(payment) = results.next().await {
             let message = "cannot verify that the batch was not paid under rule version 1; give its --created-at";
             if let Some(ReceiptView { from, to: Some(to), amount, height, .. }) = payment.context(message)? {
-                bail!(
-                    "this batch may have been paid under rule version 1: account {from} paid {} to account {to} in \
-                     block {height}. Continue that batch with its latest --journal. If this one was created after \
-                     that block, give its --created-at",
-                    amount.0
-                );
+                bail!(Version1PaymentError { from, to, amount: amount.0, height });
             }
         }
         Ok(())
