@@ -1,17 +1,12 @@
-# Bug 1077: An archive outage stops clients with an archived trusted header
+# Bug 1077 (open): An archive outage stops clients with an archived trusted header
 
 Found by a model tester. It is a remaining case of bug 521.
 
-**How it showed.** While the nodes' archive store was unavailable, new payments of clients that had already verified their trusted header ended as unknown.
+**How it shows.** While the nodes' archive store is unavailable, new payments of clients that have already verified their trusted header end as unknown.
 
-**Cause.** Each new process requested that block, and used its record of the check only after `history_unavailable` or for a retired epoch.
+**Cause.** Each new process requests that block, and uses its record of the check only after `history_unavailable` or for a retired epoch.
 
-**Fix.** Both libraries also use the record after `overloaded` (K6). Without a record, that error names the trusted header.
+**Options.** Using the record after `overloaded` passed the test, and was undone because of [bug 1100](1100-store-outage-hides-other-branch.md).
+Skipping the request whenever a record exists also passed it, and has the same defect.
 
-**Options.** Skipping the request whenever a record exists also passed the test. It was dropped, because the request exposes a node on another branch.
-
-**Limit.** If the store hangs, the client still waits for a node's error.
-
-**Test.** `test_bug_1077_*` in `testing/regressions`, for the command and the SDK.
-
-**Cost** (counted). No further request.
+**Test.** `test_bug_1077_*` in `testing/regressions`, which is expected to fail.

@@ -5,6 +5,7 @@ from cluster_clients import create_client
 from isolation import start_call
 from polling import SETUP_TIMEOUT_S
 from proxies import start_http_proxy
+from regression import check_regression, mark_known_bug
 
 OUTAGE_RESPONSE = 503, b'{"error": {"code": "overloaded", "message": "the archive is unavailable or damaged"}}'
 
@@ -13,6 +14,7 @@ def fail_archived_block(path, body, forward):
     return OUTAGE_RESPONSE if path.partition("?")[0] == "/v1/blocks/3" else forward(0)
 
 
+@mark_known_bug(1077)
 def test_bug_1077_verified_trusted_header_survives_a_store_outage():
     with Cluster(interval_ms=100) as cluster:
         cluster.start_network()
@@ -25,4 +27,5 @@ def test_bug_1077_verified_trusted_header_survives_a_store_outage():
         nodes = [start_http_proxy(cluster, fail_archived_block)]
         call = start_call(lambda: create_client(cluster, nodes, "b", trusted_header=header).get_account(1))
         result = cluster.try_command(transfer, nodes=nodes)
-        assert (result.returncode, call.exception(SETUP_TIMEOUT_S)) == (0, None), result.stderr
+        with check_regression():
+            assert (result.returncode, call.exception(SETUP_TIMEOUT_S)) == (0, None), result.stderr

@@ -234,9 +234,7 @@ impl Client {
                 return check_hash(&node, self.get_chain_id());
             }
             let certified = match fetch_certified(&node, trusted.height).await {
-                Err(ClientError::Api { url, mut detail })
-                    if matches!(detail.code, ErrorCode::HistoryUnavailable | ErrorCode::Overloaded) =>
-                {
+                Err(ClientError::Api { url, mut detail }) if detail.code == ErrorCode::HistoryUnavailable => {
                     detail.message += "; the trusted header names that block, so give a more recent one";
                     return if self.state.has_trusted_header(trusted) {
                         Ok(())

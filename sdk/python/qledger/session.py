@@ -205,12 +205,12 @@ class Session:
             try:
                 certified = fetch_certified(node, height) if height else None
             except ApiError as error:
-                if error.code not in ("history_unavailable", "overloaded"):
+                if error.code != "history_unavailable":
                     raise
                 if self.state.has_trusted_header(height, block_hash):
                     return
                 message = f"{error.message}; trusted_header names that block, so give a more recent one"
-                raise ApiError(error.http_status, error.code, message, error.retry_after_s) from error
+                raise ApiError(error.http_status, error.code, message) from error
             if (actual := certified.header.compute_hash() if certified else self.chain.chain_id) != block_hash:
                 raise WrongChainError(f"{node.url} has block {height}:{actual.hex()}, expected {block_hash.hex()}")
             is_retired = height < self.chain.get_first_trusted_height()
