@@ -5,7 +5,7 @@ use std::sync::Once;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
-use qledger_client::{ChainState, Client, ClientError, ClientOptions, StateLocation, VerifiedHeader};
+use qledger_client::{ChainState, Client, ClientError, ClientOptions, ProofError, StateLocation, VerifiedHeader};
 use qledger_types::{CertifiedHeader, Genesis, Hash, TrustedHeader};
 
 use crate::connection::{NetworkArguments, run_async};
@@ -50,7 +50,7 @@ pub fn confirm_header(
     {
         if has_nodes
             && trusted.height < certified.header.height
-            && let Some(header) = confirm_later_header(network, genesis, certified)?
+            && let Some(header) = confirm_later_header(network, genesis, certified, trusted)?
         {
             let text =
                 format!("{trusted}, from --trusted-header, and {}, from the listed nodes", convert_header(&header));
@@ -96,16 +96,18 @@ pub fn check_trusted_hash(trusted: TrustedHeader, network_hash: Hash) -> Result<
 }
 
 /// Asks the nodes about a block whose own history contains the trusted header, which they may have pruned. Returns
-/// `None` only if no node gives any verified header.
+/// `None` only if no node gives a verified header, or if the nodes are unavailable below the height of `trusted`.
 fn confirm_later_header(
     network: &NetworkArguments,
     genesis: &Genesis,
     certified: &CertifiedHeader,
+    trusted: TrustedHeader,
 ) -> Result<Option<VerifiedHeader>> {
     // The trusted header does not vouch for these answers, so they must not enter the stored state.
     let client = build_stateless_client(network, genesis)?;
     match run_async(async { Ok(confirm_with_nodes(&client, certified).await) })? {
         Err(error) if !error.is_fatal() && client.get_verified_height() == 0 => Ok(None),
+        Err(error) if error.is_retryable() && client.get_verified_height() < trusted.height => Ok(None),
         result => Ok(Some(result?)),
     }
 }
@@ -124,7 +126,11 @@ pub async fn read_with_halt_fallback(
         Err(error) if is_read_barrier_blocked(client, &error).await => {
             // It verifies a header without the barrier. Later reads have that height as `min_height`, and need none.
             client.get_recent_membership().await?;
-            let header = read().await?;
+            let header = match read().await {
+                // The nodes may be behind, so their head does not refute a later block.
+                Err(ClientError::Proof(ProofError::AboveTrustedHeader { .. })) => return Err(error),
+                result => result?,
+            };
             WARNING.call_once(|| {
                 print_progress!(
                     "warning: no supermajority confirms that the listed nodes are current, so a later block may exist"
