@@ -85,7 +85,7 @@ groups:
         for: 1m
         labels: { severity: warning }
         annotations:
-          summary: Executor {{ $labels.implementation }} is slower than the block interval. Swap it if qledger_executor_seconds shows a faster one.
+          summary: Executor {{ $labels.implementation }} is slower than the block interval. Swap it if qledger_executor_seconds_sum shows a faster one.
       # The offset includes the time from proposal to finality. The median ignores single proposers with a wrong clock.
       - alert: QledgerClockOffset
         expr: quantile_over_time(0.5, qledger_clock_offset_seconds[5m]) < -0.1 or quantile_over_time(0.5, qledger_clock_offset_seconds[5m]) > 2

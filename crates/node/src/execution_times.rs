@@ -30,8 +30,7 @@ impl ExecutionTimes {
 
     /// Returns the primary's name and its shortest recent execution, if that exceeds the block interval.
     pub fn find_slow_primary<'a>(&self, status: &'a ReplicaStatus) -> Option<(&'a str, Duration)> {
-        let primary = status.executors.iter().find(|executor| executor.is_primary)?;
-        let name = status.membership.implementations.get(usize::from(primary.implementation))?;
+        let name = get_primary_name(status)?;
         let duration = *self.0.lock().get(name)?.iter().min()?;
         let interval = Duration::from_millis(status.membership.parameters.block_interval_ms.into());
         (duration > interval.max(MIN_SLOW_DURATION)).then_some((name, duration))
@@ -45,4 +44,9 @@ impl ExecutionTimes {
             duration.as_secs_f64()
         ))
     }
+}
+
+pub fn get_primary_name(status: &ReplicaStatus) -> Option<&str> {
+    let primary = status.executors.iter().find(|executor| executor.is_primary)?;
+    status.membership.implementations.get(usize::from(primary.implementation)).map(String::as_str)
 }

@@ -15,6 +15,7 @@ use qledger_quorum::{Voter, evaluate_quorum};
 use qledger_replica::{NodeState, ReplicaStatus, VotingError};
 use qledger_storage::{Ledger, RemoteHistory, SEGMENT_HEIGHTS};
 
+use crate::execution_times::get_primary_name;
 use crate::metrics::{register_metric, render_registry};
 use crate::node::Node;
 
@@ -81,8 +82,8 @@ pub fn render_status(node: &Node) -> String {
         add_stake_gauges(&mut scrape, status, assessment);
         let help = "1 while the primary executor is slower than the block interval";
         let set_slow = scrape.add_family("executor_slow", help, ["implementation"]);
-        if let Some((name, _)) = node.metrics.execution_times.find_slow_primary(status) {
-            set_slow([name], 1.0);
+        if let Some(name) = get_primary_name(status) {
+            set_slow([name], node.metrics.execution_times.find_slow_primary(status).is_some().into());
         }
         let key = node.key.get_public_key();
         let is_retired = status.membership.list_active().any(|(_, validator)| validator.former_keys.contains(&key));
