@@ -1,4 +1,4 @@
-# Bug 1069: the restore procedure brings back a reverted program
+# Bug 1069 (open): a restored backup brings back a reverted program
 
 A model tester found it on 913b5352 and 04284e4.
 
@@ -7,8 +7,8 @@ After the documented restore the node ran Y, and caused a dispute.
 
 **Cause.** The procedure said only to name the current program under `[executors]`. That ends a recorded swap only if it changes the table.
 
-**Fix.** The procedure now names all current programs, and deletes the backup's `programs.json` and its copy. The node is unchanged.
-That a manual step is needed at all is [bug 952](952-replaced-disk-reverts-swapped-program.md), which stays open.
+**Mitigation.** The procedure now names all current programs, and deletes the backup's `programs.json` and its copy. The node is unchanged.
+A manual step is no fix, so this bug stays open with [bug 952](952-replaced-disk-reverts-swapped-program.md).
 
 **Options** (not built). The node could discard both files when it detects a copied directory. But it cannot know whether a swap followed the backup,
 and usually the recorded program is the patch and the configured one is faulty.
@@ -16,3 +16,4 @@ and usually the recorded program is the patch and the configured one is faulty.
 **Cost.** The operator deletes two files.
 
 **Test.** `testing/regressions/test_bug_1069_*` deletes the files that the manual's step names. With the earlier text, its transfer had no result.
+Its case without that step is expected to fail, and did in 2 of 2 runs on f57c140a.

@@ -14,4 +14,4 @@ Found by a model tester. It was a regression of the fix of bug 1077.
 
 **Cost.** Bug 1077.
 
-**Limit** (by reading). K6 still accepts the record after one node's `history_unavailable`.
+**Limit.** K6 still accepts the record after one node's `history_unavailable` ([bug 1115](1115-pruned-node-confirms-trusted-header.md)).

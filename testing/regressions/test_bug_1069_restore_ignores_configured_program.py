@@ -4,9 +4,11 @@ import re
 import shutil
 from pathlib import Path
 
+import pytest
+
 from cluster import Cluster
 from devnet_process import find_program
-from regression import check_regression
+from regression import check_regression, mark_known_bug
 
 
 def list_files_to_delete() -> list[str]:
@@ -16,7 +18,8 @@ def list_files_to_delete() -> list[str]:
     return re.findall(r"`([\w.]+\.json)`", step.partition("delete")[2])
 
 
-def test_bug_1069_restore_procedure_starts_the_current_program() -> None:
+@pytest.mark.parametrize("has_manual_step", [True, pytest.param(False, marks=mark_known_bug(1069))])
+def test_bug_1069_restore_procedure_starts_the_current_program(has_manual_step: bool) -> None:
     with Cluster() as cluster:
         current_path, swap = find_program("qledger-executor-flat"), "swap --config=nodes/0/node.toml --program"
         data_directory, backup_directory = cluster.get_data_directory(0), cluster.directory / "backup"
@@ -32,7 +35,7 @@ def test_bug_1069_restore_procedure_starts_the_current_program() -> None:
 
         shutil.rmtree(data_directory)
         shutil.copytree(backup_directory, data_directory)
-        for name in list_files_to_delete():
+        for name in list_files_to_delete() if has_manual_step else []:
             (data_directory / name).unlink()
         cluster.start_nodes(0)
         cluster.wait_until_voting(0)

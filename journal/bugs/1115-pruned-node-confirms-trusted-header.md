@@ -1,0 +1,13 @@
+# Bug 1115 (open): one pruned listed node hides a branch that contradicts the trusted header
+
+A model suspected it during the fix of [bug 1100](1100-store-outage-hides-other-branch.md), and a model-written test showed it on f57c140a.
+
+**How it shows** (measured). A client has verified a trusted header. After a fork it reads from a node of the other branch that has pruned that height, which replaces its stored head.
+It then lists that node first, and three that serve another block at that height. The command and the SDK returned a balance in 3 of 3 runs each. Without the pruned node, both refused in every run.
+
+**Cause** (by reading). `fetch_trusted_header` accepts the record of the earlier check after the first `history_unavailable` (K6), and asks no other node.
+That record says nothing about the nodes' current branch.
+
+**Why it is open.** No fix was built. The client could use the record only if no listed node serves the block, as for [bug 1108](1108-one-pruned-node-hides-fork.md). If all have pruned it, only a more recent trusted header helps.
+
+**Test.** `test_bug_1115_*` in `testing/regressions/test_bug_1108_pruned_node_hides_fork.py`, which is expected to fail if the pruned node is listed.
