@@ -61,6 +61,8 @@ def count_settled_transfers(cluster, restarts_with_former_key):
     transfers = [sender.sign_transaction(height), *sender.sign_transfers(height, TRANSFER_COUNT - 1)]
     uplink_failure.set()
     assert {result.outcome for result in submit_transactions(cluster, OWNER, transfers)} == {"pending"}
+    owner_directory, signature_suffix = cluster.get_data_directory(OWNER), transfers[0].data[-24:]
+    wait_for_value(lambda: any(signature_suffix in path.read_bytes() for path in owner_directory.glob("batches/*.log")))
     cluster.run_command("membership submit rotation.json --config=nodes/0/node.toml")
     wait_for_value(lambda: new_key in str(cluster.get_json(OWNER, "/v1/membership?min_height=0")), 30)
     if restarts_with_former_key:
