@@ -19,7 +19,7 @@ use qledger_node::key_file::open_key;
 use qledger_registry::preview_change;
 use qledger_schema::NodeState;
 use qledger_types::{
-    AccountId, Approval, ApprovedChange, Change, ChangeAction, Genesis, Hash, Membership, Operation, PublicKey,
+    AccountId, Approval, ApprovedChange, Change, ChangeAction, Genesis, Hash, Height, Membership, Operation, PublicKey,
     Signable, ValidatorId,
 };
 
@@ -171,9 +171,26 @@ pub fn run_command(command: Command) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
+/// Includes every change that was final at the call, unless no listed node passes the read barrier.
 fn fetch_membership(network: &NetworkArguments) -> Result<(Genesis, Arc<Membership>)> {
-    let client = network.build_client(TIMEOUT)?;
-    run_async(async { Ok((client.get_genesis().clone(), client.get_recent_membership().await?)) })
+    let (client, nodes) = (network.build_client(TIMEOUT)?, network.build_raw_clients()?);
+    run_async(async {
+        let (mut membership, barrier_height) =
+            tokio::try_join!(client.get_recent_membership(), async { Ok(fetch_barrier_height(&nodes).await) })?;
+        if let Some(height) = barrier_height.filter(|height| *height > client.get_verified_height()) {
+            // `height` is unverified, so a missing header must not fail the command.
+            let _ = tokio::time::timeout(STATUS_TIMEOUT, client.get_header(height)).await;
+            membership = client.get_recent_membership().await?;
+        }
+        Ok((client.get_genesis().clone(), membership))
+    })
+}
+
+/// The first height that one of `nodes` reads through the barrier. `None` while a third of the stake is down.
+async fn fetch_barrier_height(nodes: &[RawClient]) -> Option<Height> {
+    let requests = nodes.iter().map(|node| Box::pin(node.get_latest_block()));
+    let (block, _) = tokio::time::timeout(STATUS_TIMEOUT, select_ok(requests)).await.ok()?.ok()?;
+    Some(block.height)
 }
 
 /// It is no part of the membership, so the first node that answers states it, without a proof.
