@@ -115,9 +115,9 @@ impl Assessment {
         self.can_observe_network() && (!self.is_observer || self.reachable_stake == self.membership.sum_stake())
     }
 
-    /// `None` if the node cannot know it.
+    /// `None` if the node cannot know it. Outside a halt, a margin of 0 may only reflect this node's failed links.
     pub fn get_margin_stake(&self) -> Option<u64> {
-        self.can_observe_validators().then_some(self.margin_stake)
+        (self.can_observe_validators() && (self.is_halted || self.margin_stake > 0)).then_some(self.margin_stake)
     }
 
     /// `None` if the node cannot know them.

@@ -174,7 +174,7 @@ pub struct HaltReport {
     pub pending_count: u64,
     pub total_stake: u64,
     /// The least stake whose further loss halts finality. Null on a node that is syncing, stalled or isolated,
-    /// and on an observer that does not reach every validator.
+    /// on an observer that does not reach every validator, and outside a halt on a node that sees no quorum.
     pub margin_stake: Option<u64>,
     /// Validators that are disconnected, diverged, or unable to vote, by descending stake.
     #[serde(default)]

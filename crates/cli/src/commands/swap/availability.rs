@@ -30,6 +30,12 @@ pub enum UnavailableValidators {
     )]
     Unknown,
     #[error(
+        "this swap might halt finality: the node reports no halt, but sees no quorum without validators {0:?}, which may \
+         still vote through other links. Nothing was swapped. List a validator that reaches them, repeat the swap once \
+         `qledger status` reports a halt, or add --allow-no-quorum"
+    )]
+    PartialView(Vec<ValidatorId>),
+    #[error(
         "this swap would halt finality, because Q3 would need cross-checks whose programs are unusable. The validators' logs \
          name them. Nothing was swapped. Repair them, choose another --to, or add --allow-no-quorum"
     )]
@@ -58,9 +64,10 @@ impl Availability {
     /// `unavailable_operators` is also empty on a node that cannot observe the validators, where `margin_stake` is `None`.
     pub fn from_report(report: &HaltReport, membership: &Membership) -> Self {
         let unavailable = report.unavailable_operators.iter().flat_map(|entry| &entry.validators).copied().collect();
+        let is_known = report.margin_stake.is_some() || !report.unavailable_operators.is_empty();
         Self {
             is_halted: report.is_halted,
-            validators: report.margin_stake.map(|_| &list_active_ids(membership) - &unavailable),
+            validators: is_known.then(|| &list_active_ids(membership) - &unavailable),
             prevoters: report.votes.results.iter().map(|report| report.validators.clone()).collect(),
         }
     }
@@ -77,13 +84,13 @@ impl Availability {
         voters
     }
 
-    /// Also true before a node reports the halt, if too few validators vote or no result can get a quorum.
+    /// Also true before a node reports the halt, if no result can get a quorum. A validator that is unavailable to this
+    /// node counts as undecided, because its votes may reach the others.
     fn has_stopped(&self, model: &VoterModel) -> bool {
-        let voters = self.list_voters(model, &[], &Targets::new());
-        let undecided = &voters - &self.prevoters.iter().flatten().copied().collect();
+        let undecided = &list_active_ids(model.recorded) - &self.prevoters.iter().flatten().copied().collect();
         let can_finalize = |ids: &Vec<_>| model.can_form_quorum(&undecided.iter().chain(ids).copied().collect());
         self.is_halted
-            || !model.can_form_quorum(&voters)
+            || !model.is_quorum_possible()
             || (self.prevoters.len() > 1 && !self.prevoters.iter().any(can_finalize))
     }
 
@@ -108,6 +115,8 @@ impl Availability {
         let selected = BTreeSet::from_iter(targets.keys().copied());
         if swapped.evaluate_lasting_quorum(&voters).is_quorum() {
             Ok(Some(unavailable))
+        } else if !unavailable.is_empty() && !model.can_form_quorum(&voters) {
+            Err(UnavailableValidators::PartialView(Vec::from_iter(unavailable)))
         } else if swapped.clone().assume_usable_programs().evaluate_lasting_quorum(&voters).is_quorum() {
             Err(UnavailableValidators::CrossChecks)
         } else if swapped.evaluate_lasting_quorum(&(&voters | &selected)).is_quorum() {

@@ -149,7 +149,8 @@ pub fn select_nodes(arguments: &Arguments) -> Result<Selection> {
     };
     let view = merge_views(&nodes)?;
     let informed = nodes.iter().map(|node| &node.status).filter(|status| status.available_validators.is_some());
-    let availability = Availability::from_status(informed.max_by_key(|status| status.height).unwrap_or(&view));
+    let get_rank = |status: &&AdminStatus| (status.height, status.available_validators.as_ref().map(|ids| ids.len()));
+    let availability = Availability::from_status(informed.max_by_key(get_rank).unwrap_or(&view));
     let membership = VoterModel::new(&view.membership, &view.declarations, &view.swap_states).build_membership();
     let selected = select_validators(arguments, &membership)?;
     let mut unreachable_count = 0;
