@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use futures_util::TryFutureExt;
 use futures_util::future::try_join_all;
+use parking_lot::Mutex;
 use qledger_schema::ErrorCode;
 use qledger_types::{Height, Membership, TrustedHeader};
 use tokio::time::Instant;
@@ -28,6 +29,12 @@ impl SurveyRecord {
     fn new() -> Self {
         Self { start: Instant::now(), has_background_successor: false }
     }
+}
+
+/// Only the message distinguishes this lasting cause of `overloaded` from the transient ones.
+fn is_archive_outage(error: &ClientError) -> bool {
+    matches!(error, ClientError::Api { detail, .. }
+        if detail.code == ErrorCode::Overloaded && detail.message.contains("archive is unavailable"))
 }
 
 impl Client {
@@ -205,21 +212,27 @@ impl Client {
         if heights.is_empty() {
             return Ok(());
         }
+        let outages = Mutex::new(BTreeSet::new());
+        // Returns whether every node in `tips` has reported an archive outage for `height`.
+        let record_outage = &|index: usize, height: Height| {
+            let mut outages = outages.lock();
+            outages.insert((index, height));
+            tips.iter().all(|(tip_index, _)| outages.contains(&(*tip_index, height)))
+        };
+        let compare_header = &|index: usize, height: Height| async move {
+            let node = self.node_set.get_node(index);
+            match fetch_certified(node, height).await {
+                Err(error) if error.get_code() == Some(ErrorCode::HistoryUnavailable) => Ok(()),
+                Err(error) if is_archive_outage(&error) && record_outage(index, height) => Ok(()),
+                result => self.verify_header(node, &result?).await.map(drop),
+            }
+        };
         let attempt = |index: usize| {
             let has_parent = tips.iter().any(|(tip_index, height)| *tip_index == index && *height >= parent_height);
             let heights = heights.iter().copied().chain((!has_parent).then_some(parent_height));
-            try_join_all(Vec::from_iter(
-                heights.map(|height| self.compare_header(self.node_set.get_node(index), height)),
-            ))
+            try_join_all(Vec::from_iter(heights.map(|height| compare_header(index, height))))
         };
         self.node_set.run_hedged_from(first_index, RequestKind::Read, attempt).await.map(drop)
-    }
-
-    async fn compare_header(&self, node: &RawClient, height: Height) -> Result<(), ClientError> {
-        match fetch_certified(node, height).await {
-            Err(error) if error.get_code() == Some(ErrorCode::HistoryUnavailable) => Ok(()),
-            result => self.verify_header(node, &result?).await.map(drop),
-        }
     }
 
     /// Learns the memberships up to `trusted` from a node that has this block.

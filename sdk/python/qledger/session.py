@@ -37,6 +37,11 @@ def record_arrival(arrival_times: dict[str, float], attempt: Callable[[Node], T]
     return answer
 
 
+def is_archive_outage(error: ApiError) -> bool:
+    """Only the message distinguishes this lasting cause of `overloaded` from the transient ones."""
+    return error.code == "overloaded" and "archive is unavailable" in error.message
+
+
 class Session:
     def __init__(
         self, headers: HeaderReader, state: ChainState, timeout_s: float, min_height: int, trusted_header: str | None
@@ -180,6 +185,7 @@ class Session:
         # The header at `parent_height` was already compared with its child.
         first_height, parent_height = max(1, self.chain.get_first_trusted_height()), tip_heights[first_url] - 1
         heights = [item for item in {*previous_heights, *tip_heights.values()} if first_height <= item < parent_height]
+        outages: set[tuple[str, int]] = set()
 
         def compare_header(node: Node, height: int) -> None:
             try:
@@ -187,6 +193,10 @@ class Session:
             except ApiError as error:
                 if error.code == "history_unavailable":
                     return
+                if is_archive_outage(error):
+                    outages.add((node.url, height))
+                    if all((url, height) in outages for url in tip_heights):
+                        return
                 raise
             with self.state.guard_conflicts():
                 self.headers.verify_header(node, certified)

@@ -75,6 +75,8 @@ class ChainState:
         self._backoff = WriteBackoff(NO_HEAD)
         self._lock = threading.Lock()
         self._conflict: ConflictError | None = None
+        # Held while `_conflict` is saved. If another thread raised it earlier, the process could exit during the write.
+        self._conflict_lock = threading.RLock()
         self._next_scan_time = time.monotonic()
         with self._convert_errors():
             create_directory(self.directory)
@@ -84,19 +86,21 @@ class ChainState:
     def guard_conflicts(self) -> Iterator[None]:
         """Save the certificates of the first conflict, and raise it in every later call."""
         if self._conflict is not None:
-            raise self._conflict.with_traceback(None)
+            with self._conflict_lock:
+                raise self._conflict.with_traceback(None)
         try:
             yield
         except ConflictError as error:
-            if self._conflict is None:
-                self._conflict = error
-                first, second = (item.header.compute_hash().hex()[:16] for item in error.certified_headers)
-                path = self.directory / f"conflict-{first}-{second}.json"
-                document = {"version": STATE_VERSION, "certified_headers": error.certified_headers}
-                # The error carries both certificates too.
-                with suppress(OSError):
-                    replace_file(path, msgspec.json.encode(document))
-                    error.path = path
+            with self._conflict_lock:
+                if self._conflict is None:
+                    self._conflict = error
+                    first, second = (item.header.compute_hash().hex()[:16] for item in error.certified_headers)
+                    path = self.directory / f"conflict-{first}-{second}.json"
+                    document = {"version": STATE_VERSION, "certified_headers": error.certified_headers}
+                    # The error carries both certificates too.
+                    with suppress(OSError):
+                        replace_file(path, msgspec.json.encode(document))
+                        error.path = path
             raise
 
     @contextmanager
