@@ -23,4 +23,4 @@ They recognize the outage by its message, which 04284e4 also sends.
 ## Open
 
 The skipped head is not stored, so a fork below it stays undetected after the outage, as in 04284e4.
-A node that answers the survey and then neither serves nor refuses the blocks in this way still fails the call during the outage (by reading).
+A node that answers the survey and then neither serves nor refuses the blocks in this way still fails the call during the outage ([bug 1127](1127-lagging-node-in-archive-outage.md)).

@@ -1,0 +1,14 @@
+# Bug 1126 (open): a validator that reaches no quorum on a live chain shows no warning
+
+A model tester found it. It is a regression from the fix of [bug 1104](1104-swap-through-partly-connected-validator-halts.md).
+
+**How it shows** (measured). A validator's link to a peer with 62% of the stake fails, and it still gets blocks. `qledger status` with only that node prints `live`, no margin and no missing validator.
+With a failed link to 11%, it names that peer. In the set-up of bug 1104 the node also omits `qledger_quorum_margin_ratio`, is ready, and exports `qledger_isolated` as 0.
+Before that fix, `status` named the missing validators, and the metric was 0.
+By reading, `QledgerThinQuorumMargin` therefore clears for that node when its margin falls to 0 (O84), and its page hides the votes (M119).
+
+**Cause** (by reading). `margin_stake` is now null in this state. `status` prints `unavailable_operators` only with a margin, and no alert rule covers the absent metric. `/v1/halt` still lists those operators.
+
+**Why it is open.** No fix was built. `status` and the page could list the operators without a margin, and the node could export the metric as 0.
+
+**Test.** `test_bug_1126_*` in `testing/regressions`, which is expected to fail if the node reaches no quorum. It checks only `status`.

@@ -1,0 +1,13 @@
+# Bug 1127 (open): in an archive outage, one lagging listed node fails the calls of idle and new clients
+
+A model tester found it. It is a remaining case of [bug 1107](1107-archive-outage-blocks-idle-client.md), and so a regression from the fix of bug 1085. The commands of 04284e4 do not have it.
+
+**How it shows** (measured). One of four listed nodes is partitioned from the validators, shortly after the client's stored head. The others archive that height, and their store is then unmounted.
+`balance`, `transfer` and the SDK's `get_account` time out, also when repeated (O61). With a new state directory the reads succeed, but `transfer` still fails. All succeed after the remount.
+
+**Cause** (by reading). K3 skips a height only if every node that answered the survey reports the outage. The lagging node answers the survey, but reports no outage, and lacks the highest header's parent.
+So no node can complete the comparison. A new client compares the lagging node's own height, which is archived too.
+
+**Why it is open.** No fix was built. The client could require the outage only from the nodes that have that parent. Removing the lagging node from the list avoids the bug.
+
+**Test.** `test_bug_1127_*` in `testing/regressions`, which is expected to fail. Proxies give the outage's answer, and the same read without the lagging node must succeed.

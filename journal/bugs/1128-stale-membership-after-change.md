@@ -1,0 +1,12 @@
+# Bug 1128 (open): `quorum analyze` and `swap` directly after "In effect" use the previous membership
+
+A model tester found it. It is a remaining case of [bug 1105](1105-proposal-after-in-effect-is-stale.md), and no regression from its fix.
+
+**How it shows** (measured). The listed node's fsyncs take 150 ms longer. Directly after `membership submit` at another node, `quorum analyze --json` printed the previous parameters in 5 of 5 runs, and `membership list` in 0 of 5.
+After the replacement of an operator key, `swap --dry-run` with the new key exited with 1: "no validator of this operator matches". Both are correct two blocks later.
+
+**Cause** (by reading). Only the membership commands read through the barrier. These two call `get_recent_membership`, which reads the stored headers.
+
+**Why it is open.** No fix was built. They could share the barrier read of `fetch_membership`.
+
+**Test.** `test_bug_1128_*` in `testing/regressions`, which is expected to fail unless the node has stored the block.

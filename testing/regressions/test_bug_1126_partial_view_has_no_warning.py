@@ -1,0 +1,34 @@
+"""A validator that reaches no quorum on a live chain must name the validators that it does not reach."""
+
+import pytest
+
+from cluster import Cluster
+from cluster_operations import override_address
+from polling import wait_for_value
+from proxies import TcpProxy
+from regression import check_regression, mark_known_bug
+from test_bug_1104_swap_through_partly_connected_validator import list_unavailable_validators
+
+ENTRY_NODE = 3
+
+
+@pytest.mark.parametrize("peer", [2, pytest.param(0, marks=mark_known_bug(1126))], ids=["quorum", "no-quorum"])
+def test_bug_1126_status_names_the_unreachable_validator(peer):
+    with Cluster(interval_ms=1000) as cluster:
+        proxies = []
+        for source, target in ((peer, ENTRY_NODE), (ENTRY_NODE, peer)):
+            proxies.append(TcpProxy(cluster, cluster.mesh_addresses[target]))
+            override_address(cluster, source, target, proxies[-1].address)
+        cluster.start_network()
+        for proxy in proxies:
+            proxy.set_refusing(True)
+        wait_for_value(lambda: list_unavailable_validators(cluster, ENTRY_NODE) == [peer])
+        cluster.wait_for_blocks(ENTRY_NODE, 3)
+
+        def read_live_status():
+            output = cluster.try_command("status", nodes=[ENTRY_NODE]).stdout
+            return output if " was finalized " in output else None
+
+        output = wait_for_value(read_live_status)
+        with check_regression():
+            assert f"validator-{peer}" in output
