@@ -6,9 +6,13 @@ Found by a model tester. It is a regression of the fix of bug 1063.
 
 **Cause.** The journal stores the id before the lookup that shows whether the batch is new.
 
-**Fix.** A journal in which no entry depends on the id takes an equivalent one. `--dry-run` runs the checks that need no network. It cannot see the ledger, so it accepts
+**Fix.** `--dry-run` runs the checks that need no network. It cannot see the ledger, so it accepts
 an id that is not canonical only with that batch's journal. An invisible id has its own error.
 
 **Tests.** `test_bug_1103_*` in `testing/regressions`.
 
-**Cost** (counted). One more journal entry after a refusal.
+**Cost.** Not measured.
+
+## Open
+
+A named journal still keeps a refused id, because replacing it caused a second payment (bug 1118). Its test is an expected failure.

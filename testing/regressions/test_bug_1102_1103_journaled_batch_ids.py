@@ -3,6 +3,7 @@
 import pytest
 
 from cluster import Cluster
+from regression import check_regression, mark_known_bug
 from test_bug_1063_equivalent_batch_id import AMOUNT, BATCH_ID, DECOMPOSED_ID, pay_as_earlier_release
 
 # No lookup covers this form of `TYPED_ID`.
@@ -35,6 +36,7 @@ def test_bug_1102_later_journal_of_a_file_reveals_an_equivalent_id(arguments):
         assert (run_pay(cluster, USED_ID, **arguments).returncode, cluster.get_balance(7)) == (0, initial_balance)
 
 
+@mark_known_bug(1103)
 def test_bug_1103_named_journal_accepts_the_id_that_a_refusal_prints():
     with Cluster("--rule-version=2") as cluster:
         cluster.start_network()
@@ -45,7 +47,8 @@ def test_bug_1103_named_journal_accepts_the_id_that_a_refusal_prints():
         for index, (refused_id, printed_id) in enumerate([(USED_ID, TYPED_ID), (BATCH_ID, DECOMPOSED_ID)]):
             batch_ids = [refused_id, printed_id, refused_id, "another batch", printed_id]
             results = [run_pay(cluster, batch_id, f"--journal=journal-{index}") for batch_id in batch_ids]
-            assert [result.returncode for result in results] == [3, 0, 3, 3, 0], results[1].stderr
+            with check_regression():
+                assert [result.returncode for result in results] == [3, 0, 3, 3, 0], results[1].stderr
         assert cluster.get_balance(7) - initial_balance == AMOUNT
 
 

@@ -34,7 +34,7 @@ fn canonicalize_batch_id(batch_id: &str) -> String {
     ComposingNormalizerBorrowed::new_nfc().normalize(visible_text.trim()).into()
 }
 
-pub fn are_ids_equivalent(first_id: &str, second_id: &str) -> bool {
+fn are_ids_equivalent(first_id: &str, second_id: &str) -> bool {
     canonicalize_batch_id(first_id) == canonicalize_batch_id(second_id)
 }
 
@@ -83,11 +83,8 @@ pub fn check_journaled_ids(
         };
         // A journal that is damaged after its id may have attempts.
         let journal = read_until(|_| false);
-        let is_unused = |journal: &Journal| {
-            journal.get_attempts().is_empty() || (path == own_path && journal.can_replace_batch_id(batch_id))
-        };
         match journal.as_ref().unwrap_or(&prefix).get_batch_id() {
-            _ if journal.as_ref().is_some_and(is_unused) => {}
+            _ if journal.as_ref().is_some_and(|journal| journal.get_attempts().is_empty()) => {}
             Some(used_id) if used_id != batch_id => conflict = Some((path, describe_equivalent_id(batch_id, used_id))),
             _ if journal.is_some() => return Ok(true),
             _ => {}
@@ -111,7 +108,8 @@ pub fn check_id_offline(input_path: &Path, journal_path: &Path, batch_id: &str) 
 fn describe_equivalent_id(batch_id: &str, used_id: &str) -> String {
     format!(
         "--batch-id \"{}\" is ambiguous: an existing batch has the id \"{}\", which is displayed alike. Nothing was \
-         sent. Continue that batch with exactly its code points, and give a new batch a visibly different --batch-id",
+         sent. A file that was already sent needs exactly the code points of its first --batch-id, because any other id \
+         pays it again. Only a batch that was never sent may get a visibly different --batch-id",
         batch_id.escape_default(),
         used_id.escape_default()
     )

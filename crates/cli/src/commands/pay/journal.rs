@@ -10,13 +10,12 @@ use std::io::{BufReader, Read};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use qledger_types::{AccountId, Hash, TransactionId, encode};
 
 use super::attempt::{Attempt, Request, Resolution};
 use super::batch::{Order, Registration, RowId};
-use super::equivalent_ids::are_ids_equivalent;
 use super::input::Payment;
 use super::labels::{LabelDigest, compute_label_digest};
 
@@ -83,8 +82,6 @@ pub struct Journal {
     committed_length: u64,
     attempts: Vec<Attempt>,
     batch_id: Option<String>,
-    /// Whether an entry describes a reference that is derived from `batch_id`.
-    depends_on_batch_id: bool,
     registration: Option<Registration>,
     marked_senders: BTreeSet<AccountId>,
     file_deadlines: BTreeSet<u64>,
@@ -113,7 +110,6 @@ impl Journal {
             committed_length,
             attempts,
             batch_id,
-            depends_on_batch_id: false,
             registration,
             marked_senders,
             file_deadlines,
@@ -125,28 +121,33 @@ impl Journal {
 
     /// Creates the journal if it does not exist, and locks it until it is dropped. `path` must be absolute.
     pub fn open(path: &Path, chain_id: Hash, batch_id: &str) -> Result<Self> {
+        let mut journal = Self::open_without_storing_id(path, chain_id, batch_id)?;
+        journal.store_batch_id(batch_id)?;
+        Ok(journal)
+    }
+
+    /// Like [`Self::open`], but the caller must call [`Self::store_batch_id`] before it appends an order.
+    pub fn open_without_storing_id(path: &Path, chain_id: Hash, batch_id: &str) -> Result<Self> {
         let file = File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)?;
         file.try_lock().context("cannot lock it; is another `qledger pay` using it?")?;
-        let mut journal =
+        let journal =
             if file.metadata()?.len() == 0 { Self::new(file, chain_id, HEADER_BYTES) } else { Self::read_file(file)? };
         ensure!(journal.chain_id == chain_id, "it is for chain {}, expected {chain_id}", journal.chain_id);
         // A killed run may have written its last header without syncing it.
         journal.write_header(journal.committed_length)?;
         qledger_files::sync_parent(path)?;
-        match &journal.batch_id {
-            Some(actual) if actual == batch_id => {}
-            Some(actual) if !journal.can_replace_batch_id(batch_id) => {
-                bail!("it is for batch id {actual:?}, expected {batch_id:?}")
-            }
-            _ => journal.append_entry(Entry::BatchId(batch_id.into()))?,
+        if let Some(actual) = &journal.batch_id {
+            ensure!(actual == batch_id, "it is for batch id {actual:?}, expected {batch_id:?}");
         }
         Ok(journal)
     }
 
-    /// A run whose id was refused has stored that id, which must not block the equivalent one that its error prints.
-    pub fn can_replace_batch_id(&self, batch_id: &str) -> bool {
-        !self.depends_on_batch_id
-            && self.get_batch_id().is_some_and(|stored_id| are_ids_equivalent(stored_id, batch_id))
+    /// A stored id is never replaced: even without attempts, it may be that of a batch that another copy has paid.
+    pub fn store_batch_id(&mut self, batch_id: &str) -> Result<()> {
+        if self.batch_id.is_none() {
+            self.append_entry(Entry::BatchId(batch_id.into()))?;
+        }
+        Ok(())
     }
 
     /// Takes no lock, and writes nothing.
@@ -184,10 +185,6 @@ impl Journal {
     }
 
     fn apply_entry(&mut self, entry: Entry) -> Result<()> {
-        self.depends_on_batch_id |= !matches!(
-            entry,
-            Entry::BatchId(_) | Entry::Signed(_) | Entry::Resolved(_) | Entry::Decided(_) | Entry::Labels(_)
-        );
         match entry {
             Entry::Signed(rows) => {
                 for SignedRow { payment, transaction_bytes, replaced_index } in rows {

@@ -64,7 +64,8 @@ fn check_shared_sender(journal_path: &Path, rows: &[PaymentRow]) -> Result<()> {
     ensure!(
         rows.iter().any(|row| senders.contains(&row.payment.from)),
         "this machine has used this batch id for another file, from the accounts {:?}. Nothing was sent. If this file \
-         corrects that one, add --journal {}. If it is another sender's batch, name a new --journal",
+         corrects that one, add --journal {}. If it was already sent under another --batch-id, use exactly that id, \
+         because this one pays it again. Only if it is another sender's batch with no other id, name a new --journal",
         Vec::from_iter(senders.iter().take(16)),
         journal_path.display()
     );
@@ -96,12 +97,23 @@ pub fn read_linked_journals(state_directory: &Path) -> impl Iterator<Item = Jour
 /// Lets a copy of the file elsewhere on this machine find the journal.
 pub fn link_journal(journal_path: &Path, state_directory: &Path, batch_id: &str) -> Result<()> {
     let link_path = state_directory.join(format_batch_name(batch_id));
-    if link_path.read_link().is_ok_and(|target| target == journal_path) {
-        return Ok(());
+    match link_path.read_link() {
+        Ok(target) if target == journal_path => return Ok(()),
+        // The previous journal may be the only one with attempts, which the check of equivalent ids must still find.
+        Ok(target) => {
+            let digest = Hash::from_value(HashTag::BatchReference, &(batch_id, target.as_os_str().as_encoded_bytes()));
+            replace_link(&state_directory.join(format!("{}.{EXTENSION}", Reference::from(digest))), &target)?;
+        }
+        Err(_) => {}
     }
-    let create_link = |path: &Path| std::os::unix::fs::symlink(journal_path, path);
-    tempfile::Builder::new().make_in(state_directory, create_link)?.persist(&link_path)?;
-    Ok(qledger_files::sync_parent(&link_path)?)
+    replace_link(&link_path, journal_path)
+}
+
+fn replace_link(link_path: &Path, target: &Path) -> Result<()> {
+    let directory = link_path.parent().context("link_path has no parent directory")?;
+    let create_link = |path: &Path| std::os::unix::fs::symlink(target, path);
+    tempfile::Builder::new().make_in(directory, create_link)?.persist(link_path)?;
+    Ok(qledger_files::sync_parent(link_path)?)
 }
 
 /// The senders with which this machine first sent a batch. The ledger finds a batch only by its sender.

@@ -139,13 +139,17 @@ fn pay_file(arguments: &Arguments, input_path: &Path, journal_path: &mut PathBuf
     }
     let directories = [input_path.parent(), journal_path.parent(), Some(state_directory)];
     let directories = Vec::from_iter(directories.into_iter().flatten());
-    check_journaled_ids(journal_path, &directories, Some(client.get_chain_id()), &batch_id)?;
+    let id_check = check_journaled_ids(journal_path, &directories, Some(client.get_chain_id()), &batch_id);
+    let id_conflict = id_check.err().map(|error| error.to_string());
     prepare_result_file(&result_path).context("nothing was sent")?;
-    let journal = Journal::open(journal_path, client.get_chain_id(), &batch_id)
+    let open_journal = if id_conflict.is_some() { Journal::open_without_storing_id } else { Journal::open };
+    let journal = open_journal(journal_path, client.get_chain_id(), &batch_id)
         .and_then(|journal| link_journal(journal_path, state_directory, &batch_id).map(|()| journal))
         .with_context(|| format!("cannot use journal {}", journal_path.display()))?;
 
-    let sender = Arc::new(Sender::new(client, arguments.clone(), batch_id, rows, journal));
+    let mut sender = Sender::new(client, arguments.clone(), batch_id, rows, journal);
+    sender.id_conflict = id_conflict;
+    let sender = Arc::new(sender);
     sender.match_rows()?;
     let run_batch = async {
         // An earlier result file may be another batch's, or call a row rejected that this run pays before it crashes.

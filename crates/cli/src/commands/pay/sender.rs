@@ -30,6 +30,8 @@ pub struct Sender {
     pub client: Client,
     pub arguments: Arguments,
     pub batch_id: String,
+    /// The error for a journal with an equivalent id. It applies unless `batch_id` has a marker.
+    pub id_conflict: Option<String>,
     pub payment_rows: Vec<PaymentRow>,
     /// The ids of `payment_rows`, as of the latest [`Self::renumber_rows`].
     rows: Mutex<Arc<[RowId]>>,
@@ -59,6 +61,7 @@ impl Sender {
             client,
             arguments,
             batch_id,
+            id_conflict: None,
             payment_rows,
             rows,
             other_versions,

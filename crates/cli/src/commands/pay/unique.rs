@@ -49,6 +49,10 @@ impl Sender {
         unmarked_senders.retain(|from| !self.journal.lock().has_marker(*from));
         let markers = mark_unknown(self.find_missing_markers(&registration, &unmarked_senders, bound).await)?;
         let has_marker = is_registered || markers.len() < unmarked_senders.len();
+        if let Some(id_conflict) = &self.id_conflict {
+            ensure!(has_marker, "{id_conflict}");
+            self.journal.lock().store_batch_id(&self.batch_id)?;
+        }
         let is_known_batch = has_marker || stored.is_some();
         let purpose = if is_known_batch { LookupPurpose::SignKnownBatch } else { LookupPurpose::SignNewBatch };
         let candidates = mark_unknown(self.find_paired_orders(purpose).await)?;
