@@ -6,9 +6,13 @@ Found by a model tester. It was a regression of the fix of bug 1059.
 
 **Cause.** The read without the barrier treated the node's stale head as the network's.
 
-**Fix.** If the block is above such a head, the barrier's error is the result. Nodes that are unavailable below the trusted header's height count as stopped.
-A block above a head that has reached that height is still refused, now with the barrier's error, because the chain may have halted there.
+**Fix of the message.** If the block is above such a head, the barrier's error is the result.
 
-**Test.** `test_bug_1101_*` in `testing/regressions`.
+**Test.** `test_bug_1101_*` in `testing/regressions`. It asserts the message, and the refusal is its expected failure.
 
-**Cost** (by reading). That refusal can take one more timeout of 10 s.
+**Cost** (by reading). The refusal can take one more timeout of 10 s.
+
+## Open
+
+The audit still fails. The first fix counted nodes that are unavailable below the trusted header's height as stopped.
+That passed an abandoned branch ([bug 1121](1121-audit-passes-abandoned-branch-in-halt.md)), and was reverted.

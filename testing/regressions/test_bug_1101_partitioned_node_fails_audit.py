@@ -5,8 +5,10 @@ from cluster_operations import override_address
 from isolation import start_call
 from polling import SETUP_TIMEOUT_S, wait_for_value
 from proxies import TcpProxy
+from regression import check_regression, mark_known_bug
 
 
+@mark_known_bug(1101)
 def test_bug_1101_audit_ignores_a_partitioned_node_below_the_trusted_header():
     with Cluster(interval_ms=100) as cluster:
         proxies = [TcpProxy(cluster, cluster.mesh_addresses[index]) for index in cluster.indexes]
@@ -26,6 +28,7 @@ def test_bug_1101_audit_ignores_a_partitioned_node_below_the_trusted_header():
 
         call = start_call(lambda: cluster.try_command("audit copy", nodes=[3], machine="c"))
         result = cluster.try_command(f"audit nodes/2/data --trusted-header={header}", nodes=[3], machine="b")
-        assert result.returncode == 0, result.stderr
         refusal = call.result(SETUP_TIMEOUT_S)
         assert (refusal.returncode, "cut off from a supermajority" in refusal.stderr) == (1, True), refusal.stderr
+        with check_regression():
+            assert result.returncode == 0, result.stderr

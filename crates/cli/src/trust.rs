@@ -50,7 +50,7 @@ pub fn confirm_header(
     {
         if has_nodes
             && trusted.height < certified.header.height
-            && let Some(header) = confirm_later_header(network, genesis, certified, trusted)?
+            && let Some(header) = confirm_later_header(network, genesis, certified)?
         {
             let text =
                 format!("{trusted}, from --trusted-header, and {}, from the listed nodes", convert_header(&header));
@@ -96,18 +96,16 @@ pub fn check_trusted_hash(trusted: TrustedHeader, network_hash: Hash) -> Result<
 }
 
 /// Asks the nodes about a block whose own history contains the trusted header, which they may have pruned. Returns
-/// `None` only if no node gives a verified header, or if the nodes are unavailable below the height of `trusted`.
+/// `None` only if no node gives any verified header: nodes below the trusted header may be on another branch.
 fn confirm_later_header(
     network: &NetworkArguments,
     genesis: &Genesis,
     certified: &CertifiedHeader,
-    trusted: TrustedHeader,
 ) -> Result<Option<VerifiedHeader>> {
     // The trusted header does not vouch for these answers, so they must not enter the stored state.
     let client = build_stateless_client(network, genesis)?;
     match run_async(async { Ok(confirm_with_nodes(&client, certified).await) })? {
         Err(error) if !error.is_fatal() && client.get_verified_height() == 0 => Ok(None),
-        Err(error) if error.is_retryable() && client.get_verified_height() < trusted.height => Ok(None),
         result => Ok(Some(result?)),
     }
 }

@@ -191,7 +191,7 @@ impl Auditor {
 
     fn describe_conflict(&self, height: Height) -> String {
         let failure = self.anchor.describe_failure();
-        format!("the store has two histories at height {height}, and the listed nodes select neither {failure}")
+        format!("the store has two histories at height {height}, and the listed nodes select neither{failure}")
     }
 
     /// Above the anchor, nothing selects one of two blocks.
@@ -388,13 +388,13 @@ impl Auditor {
             if let Some(height) = self.anchor.mismatch_height {
                 bail!(
                     "the source's block {height} is not that of the listed nodes, and nothing proves that the histories \
-                     diverge above height {} {}",
+                     diverge above height {}{}",
                     last.height,
                     self.anchor.describe_failure()
                 );
             }
             print_progress!(
-                "warning: heights {} to {} have only their certificates, and no hash chain to a proved header {}",
+                "warning: heights {} to {} have only their certificates, and no hash chain to a proved header{}",
                 self.anchor.get_height().max(start_height) + 1,
                 last.height,
                 self.anchor.describe_failure()

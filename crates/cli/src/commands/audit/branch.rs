@@ -74,12 +74,16 @@ impl Anchor {
         Ok(())
     }
 
-    /// The end of an error message about a height above the anchor.
+    /// The end of an error message about a height above the anchor, with its leading separator.
     pub fn describe_failure(&self) -> String {
-        let gap = self.gap_height.map(|height| format!("block {height} is damaged or missing; ")).unwrap_or_default();
+        let causes = match (self.gap_height, self.node_failure.as_str()) {
+            (None, "") => String::new(),
+            (None, failure) => format!(" ({failure})"),
+            (Some(height), "") => format!(" (block {height} is damaged or missing)"),
+            (Some(height), failure) => format!(" (block {height} is damaged or missing; {failure})"),
+        };
         format!(
-            "({gap}{}); list a node that serves the source's heights, or give a --trusted-header of the last height to audit",
-            self.node_failure
+            "{causes}; list a node that serves the source's heights, or give a --trusted-header of the last height to audit"
         )
     }
 }

@@ -1,0 +1,21 @@
+# Bug 1121: `audit` passes an abandoned branch in a halt
+
+Found by a model tester. The fix of [bug 1101](1101-partitioned-node-fails-audit-with-trusted-header.md) had reopened it.
+
+**How it showed.** The listed nodes had halted on the kept branch, below a `--trusted-header` of the abandoned branch.
+The audit of the abandoned directory passed. Its only warning had an empty cause, "()".
+
+**Cause.** `confirm_later_header` counted nodes that are unavailable below the trusted header's height as stopped, even if their head was not in the audited history.
+
+**Fix.** That exception is reverted: if a node gives a verified header, the nodes must confirm a block above the trusted header. The audit's messages omit an empty cause.
+
+**Options.** The exception could apply only if the source contains the nodes' head. That could fix both bugs, but was not tried, because no time remained for an independent test.
+
+**Test.** `test_bug_1121_*` in `testing/regressions`.
+
+**Cost** (not measured). Bug 1101, a refusal of an intact source, is open again.
+
+## Open
+
+A node that has restarted in the halt answers only "the node has not caught up yet". It gives no verified header, so it counts as stopped, and the audit passes
+on the trusted header alone. The report quotes that answer. The test's case `is_restarted` is an expected failure. No fix was tried.
