@@ -8,6 +8,6 @@ After 30 blocks the backlog was 561,152 to 704,512 in 3 runs, and 5 of 12 new tr
 **Cause** (by reading). The owner omits only what has executed or expired, while the two successors' copies are still in their lanes.
 
 **Why it is open.** No fix was built. Undoing the fix of bug 1055 loses pending transfers, which is worse.
-The `TakeoverQueue` could hold the owner's copy until the backlog has drained. But that copy can be the only one, and a crash would lose it (bug 1013), so the batch log must first pin it.
+A queue in memory could hold the owner's copy until the backlog has drained. But that copy can be the only one, and a crash would lose it (bug 1013), so the batch log must first pin it.
 
-**Test.** `testing/regressions/test_bug_1106_*`, which is expected to fail. With the fix of bug 1015, it failed in 1 of 2 runs.
+**Test.** `testing/regressions/test_bug_1106_*`, which is expected to fail. With the reverted fix of bug 1015, it failed in 1 of 2 runs.

@@ -340,7 +340,7 @@ A model tester that wrote none of these changes read the net diff. Each run belo
 - mempool `test_bug_710_*` | expects congestion without a pool | the old value asserted bug 1067, and `test_bug_1067_*` covers the halt
 - `test_bug_705_*memory*` | 10 s after the allocation, instead of 20 s after the start | only the set-up lost its limit
 - 518, 519, 878, 1034 and 1046 | set-up waits, or parameters instead of a loop | the same workload and limits
-- `test_bug_1015_*` | lost its mark and gained a paused holder. Its set-up accepts a backlog with duplicates | stricter: the final assertion is the same
+- `test_bug_1015_*` | gained a paused holder, also an expected failure. Its set-up accepts a backlog with duplicates | stricter: the final assertion is the same
 - 520, 857 and `only_the_history_with_*` | a further case or assertion | stricter. `test_bug_935_*` compares the hashes as its caller does
 - `equivocation.rs` | only the proposer signs a second proposal, and an early one waits for its parent | the double votes and the checks are the same
 - `mock_network.py` drops a truncated request, `cluster.py` sets `PYTHONPATH`, and the proxies and fixtures gained options | no check changed

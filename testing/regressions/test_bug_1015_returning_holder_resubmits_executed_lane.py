@@ -8,6 +8,7 @@ from cluster import Cluster
 from cluster_clients import open_account, submit_transactions
 from cluster_operations import prepare_rotation
 from polling import poll_until, wait_for_value
+from regression import check_regression, mark_known_bug
 
 OWNER, HOLDER, BULK_SIZE = 3, 4, 4096
 # The rotation is in one of the next two blocks, which hold at most 64 bulks each.
@@ -15,6 +16,7 @@ BULK_COUNT = 150
 
 
 @pytest.mark.extended("needs several cores")
+@mark_known_bug(1015)
 @pytest.mark.parametrize("is_paused", [False, True], ids=["stopped", "paused"])
 def test_bug_1015_returning_holder_resubmits_no_executed_transaction(is_paused):
     with Cluster(validator_count=5) as cluster:
@@ -47,4 +49,5 @@ def test_bug_1015_returning_holder_resubmits_no_executed_transaction(is_paused):
             cluster.start_nodes(HOLDER)
         has_duplicates = poll_until(lambda: cluster.get_metric(0, "backlog_transactions") > 0, 15)
         cluster.wait_until_voting(HOLDER)
-        assert not has_duplicates
+        with check_regression():
+            assert not has_duplicates

@@ -152,8 +152,6 @@ impl Driver {
                 if let Some(mut session) = self.session.take() {
                     let unsent = session.replica.take_unsent_transactions();
                     self.held_intake.push((Event::Intake(unsent[..].into()), None));
-                    let queued = session.takeover_queue.take_transactions();
-                    self.held_intake.extend(queued.map(|transactions| (Event::Intake(transactions), None)));
                 }
                 let _ = acknowledgement.send(());
                 Ok(())

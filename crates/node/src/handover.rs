@@ -22,7 +22,6 @@ pub fn begin_handover(node: &Node) {
 async fn count_unsent(node: &Node) -> u64 {
     let (queued_count, (sender, receiver)) = (node.inbox.count_queued_intake() as u64, oneshot::channel());
     node.inbox.send_control(Input::Call(Box::new(move |session| {
-        let queued_count = queued_count + session.takeover_queue.count_transactions();
         let _ = sender.send(session.replica.count_unsent_transactions() + queued_count);
         Ok(())
     })));

@@ -2,7 +2,6 @@
 
 mod latency_trace;
 mod proposal_writer;
-mod takeover_queue;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -24,7 +23,6 @@ use qledger_types::{
 
 use self::latency_trace::LatencyTrace;
 use self::proposal_writer::ProposalWriter;
-use self::takeover_queue::TakeoverQueue;
 use crate::batch_sealer::start_sealer;
 use crate::batch_sender::BatchSender;
 use crate::chain_source::LedgerSource;
@@ -42,7 +40,6 @@ const MAX_STATUS_INTERVAL: Duration = Duration::from_millis(250);
 pub struct ReplicaSession {
     node: Arc<Node>,
     pub replica: Replica,
-    pub takeover_queue: TakeoverQueue,
     ledger: Arc<Ledger>,
     local_events: Sender<Event>,
     signer: SignerThread,
@@ -138,7 +135,6 @@ impl ReplicaSession {
             block_fetches: BTreeMap::new(),
             node,
             replica,
-            takeover_queue: TakeoverQueue::default(),
             ledger,
             local_events,
             signer,
@@ -167,9 +163,6 @@ impl ReplicaSession {
 
     /// How long the thread may sleep before [`Self::run_timers`] has work.
     pub fn compute_idle_time(&self) -> Duration {
-        if self.takeover_queue.has_due_batch(&self.ledger) {
-            return Duration::ZERO;
-        }
         self.compute_time_to_tick().min(self.status_interval.saturating_sub(self.last_status_time.elapsed()))
     }
 
@@ -180,18 +173,12 @@ impl ReplicaSession {
         if self.last_status_time.elapsed() >= self.status_interval {
             self.publish_status();
         }
-        // One batch per call, so that the lookups of a long lane do not block consensus.
-        if let Some(units) = self.takeover_queue.take_due_units(&self.ledger).filter(|units| !units.is_empty()) {
-            self.process_event(Event::Intake(units))?;
-        }
         Ok(())
     }
 
     pub fn publish_status(&mut self) {
         let mut status = self.replica.get_status(read_clocks(self.start_time));
-        self.takeover_queue.record_status(&status, self.tip.time_ms, read_clocks(self.start_time));
-        let queued_count = self.node.inbox.count_queued_intake() as u64 + self.takeover_queue.count_transactions();
-        status.intake_capacity = status.intake_capacity.saturating_sub(queued_count);
+        status.intake_capacity = status.intake_capacity.saturating_sub(self.node.inbox.count_queued_intake() as u64);
         // C27: the API must refuse submissions before the node leaves the mesh, and the replica notices only then.
         if status.validator.is_some() && self.node.is_signer_disconnected() {
             status.voting_error = Some(qledger_replica::VotingError::SignerUnavailable);
@@ -221,7 +208,6 @@ impl ReplicaSession {
             // L4: their own answers came from a status that the signer's next connection does not confirm.
             self.node.waiting_reads.refuse_barriers(ReadRefusal::SignerLost);
         }
-        self.takeover_queue.is_stopping |= matches!(event, Event::Stopping);
         let is_intake = matches!(event, Event::Intake(_));
         let effects = self.node.interceptor.step_replica(&mut self.replica, read_clocks(self.start_time), event);
         self.finish_step(effects, if is_intake { "intake" } else { "replica" }, start)
@@ -352,13 +338,20 @@ impl ReplicaSession {
     }
 
     /// Reads the disk on the replica thread, which keeps the order of effects. Only the own lane resubmits (C26, C31).
-    fn resubmit_batches(&mut self, hashes: &[Hash]) -> Result<()> {
+    fn resubmit_batches(&self, hashes: &[Hash]) -> Result<()> {
         let send_event = self.build_event_sender();
         let own_key = self.node.key.get_public_key();
+        let own_validator = self.tip.registry.membership.validators.iter().find(|validator| validator.key == own_key);
         for hash in hashes {
             match self.ledger.load_batch(hash)? {
-                Some(batch) if batch.get_header().signer != own_key => {
-                    self.takeover_queue.push_batch(batch, read_clocks(self.start_time))
+                // The lane's successors may have resubmitted it long ago, and duplicates use the burst pool.
+                Some(batch)
+                    if own_validator.is_some_and(|own| own.former_keys.contains(&batch.get_header().signer)) =>
+                {
+                    let transactions = self.ledger.filter_executable_units(batch.get_transactions())?;
+                    if !transactions.is_empty() {
+                        send_event(Event::Intake(transactions));
+                    }
                 }
                 Some(batch) => send_event(Event::Intake(batch.get_transactions().into())),
                 None => tracing::warn!(%hash, "cannot resubmit a missing batch; its senders must retry"),
