@@ -1,11 +1,28 @@
-"""A cross-check whose program cannot start must not count as a validator's warm one (C22)."""
+"""A cross-check that cannot start or import must not count as a validator's warm one (C22)."""
 
 import tomllib
 
+import pytest
+
 from cluster import Cluster
+from cluster_operations import wrap_tree_executor
 from devnet_process import find_program
 from polling import poll_until
-from regression import check_regression
+from regression import check_regression, mark_known_bug
+
+# Forwards the handshake to the real executor, and exits at the first import.
+WRAPPER_SOURCE = """
+import struct, subprocess, sys
+IMPORT_FRAME_TYPE = 2
+child = subprocess.Popen([sys.argv[1]], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+while (header := sys.stdin.buffer.read(9)) and header[0] != IMPORT_FRAME_TYPE:
+    child.stdin.write(header + sys.stdin.buffer.read(struct.unpack("<BQ", header)[1]))
+    child.stdin.flush()
+    header = child.stdout.read(9)
+    sys.stdout.buffer.write(header + child.stdout.read(struct.unpack("<BQ", header)[1]))
+    sys.stdout.buffer.flush()
+sys.exit(1)
+"""
 
 
 def configure_standing_swap(cluster: Cluster, index: int) -> None:
@@ -19,7 +36,8 @@ def count_ready_executors(cluster: Cluster, index: int) -> int:
     return sum(executor["state"] == "ready" for executor in cluster.wait_for_json(index, "/v1/status")["executors"])
 
 
-def test_bug_1065_standing_swaps_end_a_dispute_without_the_preferred_program() -> None:
+@pytest.mark.parametrize("failing_step", ["handshake", pytest.param("import", marks=mark_known_bug(1112))])
+def test_bug_1065_1112_standing_swaps_end_a_dispute_without_the_preferred_program(failing_step: str) -> None:
     with Cluster(validator_count=8) as cluster:
         flat_id, validators = cluster.genesis["implementations"].index("flat"), cluster.genesis["validators"]
         flat_indexes = [index for index in cluster.indexes if validators[index]["implementation"] == flat_id]
@@ -28,6 +46,8 @@ def test_bug_1065_standing_swaps_end_a_dispute_without_the_preferred_program() -
         for index in flat_indexes:
             cluster.configure_nodes({f"executors.{name}.path": path for name, path in programs.items()}, index)
             configure_standing_swap(cluster, index)
+        if failing_step == "import":
+            wrap_tree_executor(cluster, WRAPPER_SOURCE, flat_indexes)
         cluster.start_network()
         # Q1 then needs three of the other four.
         cluster.stop_processes(flat_indexes.pop())

@@ -1,11 +1,11 @@
-"""A node that starts without a block while `resolved_fork_height` is set (F7, F8): bugs 1081 to 1083."""
+"""A node that starts without a block while `resolved_fork_height` is set (F7, F8): bugs 1081 to 1083, and 1111."""
 
 import shutil
 
 import pytest
 
 from cluster import Cluster
-from cluster_operations import build_fork, configure_remote_signer, rejoin_until_progress
+from cluster_operations import build_fork, configure_remote_signer, rejoin_until_progress, rotate_validator_key
 from polling import poll_until, wait_for_value
 from process_faults import build_fixed_clock_environment
 from regression import check_regression, mark_known_bug
@@ -101,6 +101,28 @@ def test_bug_1081_1082_rejoin_resumes_finality_after_two_faults(fork_height, emp
         for index in emptied_indexes:
             cluster.start_command(f"node rejoin --config=nodes/{index}/node.toml --operator-key=operators/{index}.key")
         has_resumed = poll_for_finality(cluster, 20)
+        if not has_resumed:
+            resume_with_current_header(cluster, *emptied_indexes)
+        with check_regression():
+            assert has_resumed
+
+
+@pytest.mark.extended("waits for the timeout of a known halt")
+@mark_known_bug(1111)
+@pytest.mark.parametrize(
+    ("options", "rotated_indexes", "emptied_indexes"),
+    [
+        pytest.param([], [3], [0], id="key_rotation"),
+        pytest.param(["--stake=flat=25,sharded=25,paged=25,tree=25"], [], [0, 1], id="two_disks"),
+    ],
+)
+def test_bug_1111_finality_resumes_after_disk_losses_if_all_validators_run(options, rotated_indexes, emptied_indexes):
+    with Cluster(*options, interval_ms=100) as cluster:
+        start_with_fork_settings(cluster, UNREACHED_HEIGHT)
+        for index in rotated_indexes:
+            rotate_validator_key(cluster, index)
+        replace_disks(cluster, *emptied_indexes)
+        has_resumed = poll_for_finality(cluster, 40)
         if not has_resumed:
             resume_with_current_header(cluster, *emptied_indexes)
         with check_regression():

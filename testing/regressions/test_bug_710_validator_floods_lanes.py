@@ -3,18 +3,22 @@
 import json
 import time
 from collections import Counter
+from pathlib import Path
 
 import pytest
 
 from cluster import Cluster
 from cluster_clients import create_genesis_sender, submit_transactions
+from cluster_operations import get_earlier_program
 from devnet_process import find_program
 from mock_validators import CORRECT_INDEXES, FAULTY_INDEX
 from polling import poll_until
 from process_faults import read_anonymous_mib
+from regression import check_regression, mark_known_bug
 
 WINDOW_LIMIT = 1 << 22
 FLOOD_S, RESULT_TIMEOUT_S = 90, 30
+HALT_S = 20
 MAX_MEMORY_MIB = 1536
 
 
@@ -31,19 +35,24 @@ def measure_settlement_s(cluster, index):
     return time.monotonic() - start_time
 
 
+def start_network_with_flooder(cluster: Cluster, sends_forwards: bool) -> Path:
+    """Return the path of the file whose creation starts the flood."""
+    # Forwards are then limited to the lane rate, as with the default window.
+    cluster.configure_nodes({"replica.forward_transactions_per_second": 0})
+    signal_path = cluster.directory / "flood"
+    behavior = json.dumps({"lane_flood": {"signal_path": str(signal_path), "sends_forwards": sends_forwards}})
+    options = f"--config={cluster.get_node_directory(FAULTY_INDEX) / 'node.toml'}", f"--behavior={behavior}"
+    cluster.start_nodes(*CORRECT_INDEXES)
+    cluster.start_process(FAULTY_INDEX, find_program("qledger-chaos"), "byzantine-node", *options)
+    cluster.wait_until_voting(*cluster.indexes)
+    return signal_path
+
+
 @pytest.mark.extended("needs several cores and 4 GB")
 @pytest.mark.parametrize(("sends_forwards", "max_duration_s"), [(False, None), (True, 5)])
 def test_bug_710_transfers_settle_beside_a_lane_flood(sends_forwards, max_duration_s):
     with Cluster(f"--window-limit={WINDOW_LIMIT}", interval_ms=1000) as cluster:
-        # Forwards are then limited to the lane rate, as with the default window.
-        cluster.configure_nodes({"replica.forward_transactions_per_second": 0})
-        signal_path = cluster.directory / "flood"
-        behavior = json.dumps({"lane_flood": {"signal_path": str(signal_path), "sends_forwards": sends_forwards}})
-        options = f"--config={cluster.get_node_directory(FAULTY_INDEX) / 'node.toml'}", f"--behavior={behavior}"
-        cluster.start_nodes(*CORRECT_INDEXES)
-        cluster.start_process(FAULTY_INDEX, find_program("qledger-chaos"), "byzantine-node", *options)
-        cluster.wait_until_voting(*cluster.indexes)
-        signal_path.touch()
+        start_network_with_flooder(cluster, sends_forwards).touch()
         deadline, samples = time.monotonic() + FLOOD_S, []
         while time.monotonic() < deadline:
             for index in CORRECT_INDEXES:
@@ -60,3 +69,21 @@ def test_bug_710_transfers_settle_beside_a_lane_flood(sends_forwards, max_durati
         # The lower bound shows that the flood reached the nodes.
         assert WINDOW_LIMIT // 16 < backlog_count <= WINDOW_LIMIT // 2
         assert max_duration_s is None or duration_s <= max_duration_s
+
+
+@pytest.mark.extended("needs an earlier release and several cores")
+@pytest.mark.parametrize("has_halt", [False, pytest.param(True, marks=mark_known_bug(1113))])
+def test_bug_1113_transfer_settles_after_a_flood_without_a_burst_pool(has_halt: bool) -> None:
+    with Cluster(f"--window-limit={WINDOW_LIMIT}", interval_ms=1000, program=get_earlier_program()) as cluster:
+        cluster.program = find_program("qledger")
+        signal_path = start_network_with_flooder(cluster, sends_forwards=True)
+        cluster.wait_for_blocks(0, 3)
+        if has_halt:
+            cluster.stop_processes(1, 2)
+        signal_path.touch()
+        time.sleep(HALT_S)
+        if has_halt:
+            cluster.start_nodes(1, 2)
+        cluster.wait_for_blocks(0, 3)
+        with check_regression():
+            measure_settlement_s(cluster, 0)
