@@ -9,6 +9,7 @@ selected it as their only cross-check, though they had no program for it. With a
 
 **Fix.** A cross-check that has failed, and whose program the node's check reports as unusable, does not count as warm. Either event requests a new plan.
 The failed one is still restarted, so its alert lasts until the operator installs the program.
+[Bug 1112](1112-crashing-cross-check-disables-standing-swap.md) replaced that condition with a count of failures.
 
 **Options** (not built). Skipping unusable candidates would also act on a check that only takes over 0.5 s, so load would change the validators' spread.
 Not counting any failed cross-check would add an executor at each crash.

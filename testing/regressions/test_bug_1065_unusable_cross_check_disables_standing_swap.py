@@ -8,7 +8,7 @@ from cluster import Cluster
 from cluster_operations import wrap_tree_executor
 from devnet_process import find_program
 from polling import poll_until
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 # Forwards the handshake to the real executor, and exits at the first import.
 WRAPPER_SOURCE = """
@@ -36,7 +36,7 @@ def count_ready_executors(cluster: Cluster, index: int) -> int:
     return sum(executor["state"] == "ready" for executor in cluster.wait_for_json(index, "/v1/status")["executors"])
 
 
-@pytest.mark.parametrize("failing_step", ["handshake", pytest.param("import", marks=mark_known_bug(1112))])
+@pytest.mark.parametrize("failing_step", ["handshake", "import"])
 def test_bug_1065_1112_standing_swaps_end_a_dispute_without_the_preferred_program(failing_step: str) -> None:
     with Cluster(validator_count=8) as cluster:
         flat_id, validators = cluster.genesis["implementations"].index("flat"), cluster.genesis["validators"]

@@ -131,8 +131,12 @@ impl Execution {
     }
 
     pub fn record_failure(&mut self, context: &Context, executor: ExecutorId, reason: String) {
+        let failed_count = self.executors.count_failed_cross_checks();
         self.executors.record_failure(executor, reason, context.now.monotonic_ms);
-        self.request_plan_if_unusable(context, executor.implementation);
+        // C22: another cross-check starts in addition to one that fails repeatedly.
+        if self.executors.count_failed_cross_checks() > failed_count {
+            self.request_plan();
+        }
     }
 
     /// Other executors may be needed, for example in a new membership.

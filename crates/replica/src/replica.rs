@@ -279,7 +279,6 @@ impl Replica {
             }
             Event::ProgramChecked { implementation, rule_version } => {
                 self.execution.program_versions.insert(implementation, rule_version);
-                self.execution.request_plan_if_unusable(context, implementation);
             }
             Event::ProgramReplaced(implementation) => {
                 self.contradictions.forget_implementation(implementation);

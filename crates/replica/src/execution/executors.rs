@@ -15,6 +15,8 @@ use crate::{Effect, ExecutionRequest, ExecutorId, ExecutorState, ExecutorStatus,
 const MAX_RESULT_COUNT: usize = 2;
 const BASE_RESTART_DELAY_MS: u64 = 250;
 const MAX_RESTART_DELAY_MS: u64 = 8000;
+/// After this many failures without a result, a cross-check no longer counts as warm.
+const PERSISTENT_FAILURE_COUNT: u32 = 3;
 /// Each retry of a contradicted cross-check imports the state, so it is rare unless finality waits for one.
 const MAX_RETRY_DELAY_MS: u64 = 600_000;
 /// An import counts as hung after this time, and this multiple of the longest completed one.
@@ -145,10 +147,9 @@ impl Executors {
         self.list_cross_checks().count()
     }
 
-    /// The cross-checks among `implementations` that have failed since their last result.
-    pub fn count_failed_cross_checks(&self, implementations: ImplementationSet) -> usize {
-        let failed = self.list_cross_checks().filter(|process| process.failure_count > 0);
-        failed.filter(|process| implementations.contains(process.id.implementation)).count()
+    /// The cross-checks with at least `PERSISTENT_FAILURE_COUNT` failures since their last result.
+    pub fn count_failed_cross_checks(&self) -> usize {
+        self.list_cross_checks().filter(|process| process.failure_count >= PERSISTENT_FAILURE_COUNT).count()
     }
 
     /// A round on `block_hash` has lacked only Q3.

@@ -42,13 +42,6 @@ impl Execution {
         }
     }
 
-    /// C22: another cross-check may have to start in addition to `implementation`.
-    pub fn request_plan_if_unusable(&mut self, context: &Context, implementation: ImplementationId) {
-        if self.executors.get_state(implementation).is_some() && self.list_unusable(context).contains(implementation) {
-            self.request_plan();
-        }
-    }
-
     /// C23: starts a cross-check if the prevotes for `value`, this node's own in a failed round, lacked only Q3.
     pub fn demand_cross_check(&mut self, value: &Value, evaluation: &Evaluation) {
         let Some(own) = self.get_primary().and_then(|id| evaluation.implementations.get(usize::from(id))) else {
@@ -101,8 +94,7 @@ impl Execution {
 
         let plan = plan_cross_checks(&membership, validator);
         let warm_count = if context.settings.warm_cross_checks { plan.warm_count } else { 0 };
-        // A program check that is only slow also reports its program as unusable, so the executor must have failed too.
-        let unusable_count = self.executors.count_failed_cross_checks(self.list_unusable(context));
+        let unusable_count = self.executors.count_failed_cross_checks();
         let started_count = self.executors.count_cross_checks();
         let missing_warm_count = warm_count.saturating_sub(started_count.saturating_sub(unusable_count));
         let missing_count = missing_warm_count.max(self.plan.demanded_count.saturating_sub(started_count));
