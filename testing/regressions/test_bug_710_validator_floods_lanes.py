@@ -22,12 +22,12 @@ HALT_S = 20
 MAX_MEMORY_MIB = 1536
 
 
-def measure_settlement_s(cluster, index):
+def measure_settlement_s(cluster: Cluster, index: int) -> float:
     """Submit one transfer to node `index`, again after each refusal, until it settles."""
     transaction, start_time = create_genesis_sender(cluster, 2).sign_transaction(cluster.get_height()), time.monotonic()
     outcomes = []
 
-    def submit_transfer():
+    def submit_transfer() -> bool:
         outcomes.append(submit_transactions(cluster, index, [transaction], wait_ms=1000)[0].outcome)
         return outcomes[-1] == "settled"
 
