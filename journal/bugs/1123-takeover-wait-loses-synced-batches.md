@@ -9,6 +9,6 @@ None settled either if its clock was 60 s ahead and the transfers were valid for
 
 **Fix.** c1009466 is reverted, so a holder resubmits the batches in its turn. Letting the owner's batches bypass the queue was not tried, and would leave bugs 1124 and 1125.
 
-**Test.** `testing/regressions/test_bug_1123_*` has both cases.
+**Test.** `testing/regressions/test_bug_1123_*` has both cases. Each failed with c1009466 and passed without it (1 run each).
 
 **Cost.** Bug 1015 is open again. Speed was not measured.

@@ -10,6 +10,7 @@ The other holders had dropped their copies, because the claims were broadcast wh
 
 **Fix.** c1009466 is reverted, so a holder resubmits the batches in its turn. Making every batch due at a shutdown was not tried, and would leave bugs 1123 and 1125.
 
-**Test.** `test_bug_1124_*` in `testing/regressions/test_bug_1124_1125_successors_lose_cleared_lane.py`.
+**Test.** `test_bug_1124_*` in `testing/regressions/test_bug_1124_1125_successors_lose_cleared_lane.py`. It failed with c1009466 and passed without it (2 runs each).
+It delays each sync by 8 s, because with 4 s it passed on both builds (1 run each).
 
 **Cost.** Bug 1015 is open again. Speed was not measured.

@@ -10,6 +10,6 @@ A pending key change did not end that wait, and a former key can neither seal no
 
 **Fix.** c1009466 is reverted, so a holder resubmits the batches in its turn. Releasing the queue on a pending key change was not tried, and would leave bugs 1123 and 1124.
 
-**Test.** `test_bug_1125_*` in `testing/regressions/test_bug_1124_1125_successors_lose_cleared_lane.py`.
+**Test.** `test_bug_1125_*` in `testing/regressions/test_bug_1124_1125_successors_lose_cleared_lane.py`. It failed with c1009466 and passed without it (1 run each).
 
 **Cost.** Bug 1015 is open again. Speed was not measured.
