@@ -16,4 +16,4 @@ While a listed node does not answer, the commands poll the others, so that they 
 **Test.** `testing/regressions/test_bug_1104_*`. The first test was seen failing. The second checks that a swap at the start of a halt still proceeds.
 
 **Cost** (counted). A halt is reported two block intervals and 1.5 s after the last block. If absent validators cause it, a swap that does not restore a quorum by itself needs that report:
-`swap` retries for 4 s, which covers intervals up to 1.25 s, and then asks for a repetition. In that period, an unresponsive listed node delays any swap by at most 5 s.
+`swap` retries for 4 s, which covers intervals up to 1.25 s, and then refuses. In a model tester's run with a 5 s interval, the refusal did not ask for a repetition. In that period, an unresponsive listed node delays any swap by at most 5 s.
