@@ -19,4 +19,4 @@ it resubmitted the units that had neither executed nor expired. A shutdown ended
 
 **Test.** `testing/regressions/test_bug_1015_*`, whose cases `stopped` and `paused` are expected to fail. It passed if the holder was not stopped.
 Its set-up waits for at least the submitted count: under load the backlog had two more bulks, and a wait for equality never ended.
-After the revert, the set-up stalled before the rotation in 3 of 4 runs, for an unknown reason. `stopped` failed as expected in the fourth.
+After the revert, the set-up stalled in 3 of 4 runs. In one traced run it had ignored 17 responses with status 429. It now repeats those requests, and both cases fail as expected (1 run).

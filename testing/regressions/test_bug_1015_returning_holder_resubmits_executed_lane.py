@@ -15,6 +15,11 @@ OWNER, HOLDER, BULK_SIZE = 3, 4, 4096
 BULK_COUNT = 150
 
 
+def submit_until_pending(cluster, transfers):
+    """The node can answer a request with 429."""
+    wait_for_value(lambda: all(row.outcome == "pending" for row in submit_transactions(cluster, OWNER, transfers)))
+
+
 @pytest.mark.extended("needs several cores")
 @mark_known_bug(1015)
 @pytest.mark.parametrize("is_paused", [False, True], ids=["stopped", "paused"])
@@ -31,7 +36,7 @@ def test_bug_1015_returning_holder_resubmits_no_executed_transaction(is_paused):
         prepare_rotation(cluster, OWNER)
         cluster.stop_processes(1, 2)
         for _ in range(BULK_COUNT):
-            submit_transactions(cluster, OWNER, sender.sign_transfers(cluster.get_height(), BULK_SIZE))
+            submit_until_pending(cluster, sender.sign_transfers(cluster.get_height(), BULK_SIZE))
         # A forward that times out is resubmitted, and then counts twice.
         wait_for_value(lambda: cluster.get_metric(HOLDER, "backlog_transactions") >= pending_count)
         if is_paused:
