@@ -26,6 +26,9 @@ def test_bug_317_unreadable_object_does_not_suspend_other_reads():
         start_archiving(cluster)
         cluster.wait_for_pruning(192, 3)
         make_pack_unreadable(cluster, 1)
+        # A restart discards any cached copy or open segment that could still serve the block.
+        cluster.restart_node(3)
+        cluster.wait_until_voting(3)
         for height in (70, 135, 140):
             assert [cluster.send_request(3, "/v1/blocks/5").status for _ in range(2)] == [503, 503]
             with check_regression():
