@@ -179,7 +179,7 @@ groups:
         for: 10m
         labels: { severity: warning }
         annotations:
-          summary: The node lacks the last day's payment ids and refuses new payments, or lacks history that it archives. Replace no other node's disk meanwhile.
+          summary: The node lacks the last day's payment ids and refuses new payments, or lacks history that it archives. Replace no other node's disk meanwhile. A store that starts after the genesis needs archive_store.first_required_height.
       - alert: QledgerHistoryIncomplete
         expr: qledger_incomplete_blocks > 256 or qledger_unindexed_heights > 32
         for: 6h

@@ -7,25 +7,24 @@ The second replacement lost 765 and 700 heights (2 of 2 runs).
 
 **Cause.** The gauge counted only the required blocks. A new disk requires the last day, until it reads a catalog from the store.
 
-**Fix.** Every missing height counts until the uploader accepts it (AR17). That takes a finished search of the store and a later upload.
+**Fix.** Every missing height counts, from `archive_store.first_required_height` on, which is 1 by default (AR17).
 The history start also falls to the store's last block, which covers a store without a catalog. The manual again forbids a replacement while uploads fail.
 
-**Options** (by reading). Counting every gap forever would alert permanently on a node that joined late. Fetching all history would make every store imply `archive = true`.
+**The first fix was incomplete.** It accepted a gap after a search of the store and a later upload. That hid an only copy on another disk if the store had never received a block,
+or if every validator and connected peer lacked the blocks. Another model tester measured both: a validator and an observer shared a store that was down for over a day, and the other nodes had pruned the backlog.
+The observer was stopped, the store returned, and the validator's disk was replaced. Its gauge fell to 0, and after the replacement of the observer's disk no node served the block (2 of 2 runs for each case).
 
-**Cost** (counted). About three listings for each gap at a start. A node with a permanent gap reports 1 after a start until it has read the store, and a late joiner until its first upload.
+**Why the node cannot derive the height.** A late joiner with a new store and that replaced validator both see an empty disk, an empty store and peers that lack the blocks.
+The first should report 0 and the second 1. Only the configuration survives the replacement and differs between them.
+
+| Option, compared by reading | Result |
+|---|---|
+| Count every gap | A late joiner alerts permanently |
+| Fetch whatever a peer has, and accept the rest | Misses the stopped holder. It also puts the whole history on a disk that is sized for a day |
+| Also wait for every listed observer | Misses a holder that only another node lists, and never ends with a retired observer |
+| Write a marker to the store | A store that was down from the start has none |
+| **Count every gap from a configured height, by default 1** | Chosen. Without the setting the gauge errs only toward 1 |
+
+**Cost** (not measured). A node whose store starts after the genesis, or has a permanent gap, raises `QledgerPaymentIdsMissing` until its operator sets the height. It accepts payments meanwhile.
 
 **Tests.** `test_bug_1096_*` in `testing/regressions` (extended) and in `crates/archive/tests`.
-
-## Open
-
-Without `archive = true`, the uploader accepts a gap in two cases although another node's disk has its only copy:
-
-- **Empty store.** A store that has never received a block looks like a new one once it works. This takes a backlog that is over a day old.
-- **Abandoned backfill.** Every validator and connected peer lacks the blocks, so the node abandons their backfill, and prunes above them (AR3).
-
-Another model tester measured both. A validator and an observer shared a store that was down for over a day, and the other nodes had pruned the first block of the backlog.
-The observer was stopped, the store returned, and the validator's disk was replaced. Its gauge fell to 0, and its `qledger_archive_uploaded_height` reached the chain's height at the replacement.
-After the replacement of the observer's disk, no node served that block (2 of 2 runs for each case). If the observer kept running and resumed its uploads first, the block remained (1 run each).
-913b5352 loses it too (1 run each).
-
-Both cases of `test_bug_1096_gap_is_reported_while_a_stopped_node_has_the_only_copy` (extended) are marked as expected to fail.

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use qledger_storage::{PAYMENT_HORIZON_MS, SEGMENT_HEIGHTS};
+use qledger_types::Height;
 use serde::{Deserialize, Serialize};
 use url::{Host, Url};
 
@@ -22,6 +23,8 @@ pub struct ArchiveConfig {
     pub checkpoint_interval_seconds: u64,
     /// Limits uploads, and the reads that verify them.
     pub bytes_per_second: u64,
+    /// Lower heights do not count as missing history (AR17). A node with a new disk cannot derive it.
+    pub first_required_height: Height,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,6 +49,7 @@ impl Default for ArchiveConfig {
             volume_heights: MAX_VOLUME_HEIGHTS,
             checkpoint_interval_seconds: 6 * 60 * 60,
             bytes_per_second: 64 << 20,
+            first_required_height: 1,
         }
     }
 }
@@ -71,6 +75,7 @@ impl ArchiveConfig {
              {MAX_VOLUME_HEIGHTS}"
         );
         ensure!(self.bytes_per_second > 0, "archive_store.bytes_per_second is 0, expected at least 1");
+        ensure!(self.first_required_height > 0, "archive_store.first_required_height is 0, expected at least 1");
         self.s3.as_ref().map_or(Ok(()), S3Config::validate_values)
     }
 

@@ -58,8 +58,6 @@ pub struct ArchivedHistory {
     pub(crate) uploaded_bytes: AtomicU64,
     /// Held by the uploader for a step, so that the uploader of a replaced ledger cannot overwrite the catalog.
     pub(crate) upload_lock: Mutex<()>,
-    /// The missing heights that the node need not hold (AR17). Empty until the uploader has searched the store.
-    pub(crate) accepted_gaps: Mutex<RangeSet<Height>>,
     chain_id: Hash,
     data_directory: PathBuf,
     catalog: Mutex<Arc<Catalog>>,
@@ -84,7 +82,6 @@ impl ArchivedHistory {
             config: config.clone(),
             store: Arc::new(Store::open(config, &chain_id)?),
             uploaded_bytes: 0.into(),
-            accepted_gaps: Mutex::default(),
             upload_lock: Mutex::new(()),
             chain_id,
             data_directory: data_directory.into(),
@@ -133,7 +130,6 @@ impl ArchivedHistory {
         let _guard = self.upload_lock.lock();
         self.update_catalog(|catalog| *catalog = Catalog::default())?;
         self.searches.clear_bounds();
-        self.accepted_gaps.lock().clear();
         Ok(())
     }
 
@@ -152,10 +148,6 @@ impl ArchivedHistory {
         let (mut failure, now) = (self.failure.lock(), Instant::now());
         failure.take_if(|failure| failure.last_time.elapsed() >= FAILURE_WINDOW);
         failure.get_or_insert(UploadFailure { first_time: now, last_time: now }).last_time = now;
-    }
-
-    pub fn list_accepted_gaps(&self) -> RangeSet<Height> {
-        self.accepted_gaps.lock().clone()
     }
 
     /// Whether the uploader has kept failing for `FAILURE_WINDOW`.

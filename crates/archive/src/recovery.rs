@@ -80,14 +80,6 @@ fn require_upload_backlog(archive: &ArchivedHistory, ledger: &Ledger, missing: &
 }
 
 impl VolumeRecovery {
-    /// The missing heights, or `None` while an unread catalog or a candidate may hold one.
-    pub fn list_unrecoverable_heights(&self, archive: &ArchivedHistory, ledger: &Ledger) -> Option<RangeSet<Height>> {
-        let (unread, missing) = (self.unread_catalogs.as_ref()?, list_missing_heights(archive, ledger));
-        let is_pending = unread.iter().any(|catalog| missing.contains(&catalog.reference.last_height))
-            || self.candidates.values().any(|candidate| missing.overlaps(&candidate.volume.get_heights()));
-        (!is_pending).then_some(missing)
-    }
-
     /// Reads about one object, and returns its length, or `None` if there is nothing to do now.
     pub fn run_step(
         &mut self,

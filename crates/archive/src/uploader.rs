@@ -241,24 +241,11 @@ impl Uploader {
                     }
                     byte_count => byte_count,
                 };
-            let Some(byte_count) = byte_count else { return self.accept_gaps(ledger).map(|()| had_work) };
+            let Some(byte_count) = byte_count else { return Ok(had_work) };
             self.sleep_after_transfer(start_time, byte_count);
             had_work = true;
         }
         Ok(had_work)
-    }
-
-    /// Records the missing heights that the node need not hold (AR17). Recovery and import must be idle.
-    fn accept_gaps(&self, ledger: &Ledger) -> Result<()> {
-        if self.backfill_timeout.is_some()
-            && let Some(mut heights) = self.recovery.list_unrecoverable_heights(&self.archive, ledger)
-        {
-            // A store that accepts no upload does not show where the node's history began.
-            heights.remove(self.archive.get_statistics().uploaded_height..Height::MAX);
-            ledger.list_required_gaps(false)?.iter().for_each(|gap| heights.remove(*gap.start()..gap.end() + 1));
-            *self.archive.accepted_gaps.lock() = heights;
-        }
-        Ok(())
     }
 
     fn import_payment_ids(&mut self, ledger: &Ledger) -> Result<bool> {

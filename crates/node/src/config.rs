@@ -326,6 +326,11 @@ impl Config {
                 "archive_store and storage.retain_heights are both set, expected only one"
             );
             store.validate_values()?;
+            ensure!(
+                !self.archive || store.first_required_height == 1,
+                "archive is true, but archive_store.first_required_height is {}, expected 1",
+                store.first_required_height
+            );
         }
         if let Some(signer) = &self.signer {
             ensure!(self.key_path.is_none(), "key_path and [signer] are both set, expected only one");

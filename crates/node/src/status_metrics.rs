@@ -155,9 +155,11 @@ fn lacks_history(node: &Node, ledger: &Ledger) -> bool {
     let tip = Arc::clone(&ledger.get_head().tip);
     let mut covered = ledger.list_stored_heights();
     if let Some(archive) = &node.archive {
-        covered.extend(archive.history.list_heights().into_iter().chain(archive.history.list_accepted_gaps()));
+        covered.extend(archive.history.list_heights());
     }
-    let lacks_block = covered.gaps(&(1..tip.height + 1)).next().is_some();
+    let first_height = node.config.archive_store.as_ref().map_or(1, |store| store.first_required_height);
+    // The whole range is searched, so that a `first_height` above the tip cannot invert it.
+    let lacks_block = covered.gaps(&(1..tip.height + 1)).any(|gap| gap.end > first_height);
     // An observer gets every new block before its batches, so under load it always lacks some that validators have.
     let is_validator = tip.registry.membership.find_by_key(&node.key.get_public_key()).is_some();
     let last_height = if is_validator { tip.height } else { tip.height.saturating_sub(SEGMENT_HEIGHTS) };

@@ -367,7 +367,7 @@ fn test_bug_1071_upload_continues_while_the_release_waits_for_a_gap() {
 }
 
 #[test]
-fn test_bug_1096_a_gap_is_accepted_only_if_a_working_store_has_no_block_in_it() {
+fn test_bug_1096_a_gap_is_required_if_a_working_store_has_a_block_in_it() {
     let mut chain = Chain::new(255);
     chain.time_offset_ms = 2 * qledger_storage::PAYMENT_HORIZON_MS;
     chain.append_block(3, 10, Vec::new());
@@ -387,13 +387,10 @@ fn test_bug_1096_a_gap_is_accepted_only_if_a_working_store_has_no_block_in_it() 
         fixture.uploader.backfill_timeout = Some(std::time::Duration::ZERO);
         let unmounted_directory = fixture.get_directory().with_extension("unmounted");
         fs::rename(fixture.get_directory(), &unmounted_directory).unwrap();
-        assert!(fixture.uploader.run_step().is_err() && fixture.archive.list_accepted_gaps().is_empty());
+        assert!(fixture.uploader.run_step().is_err());
         fs::rename(unmounted_directory, fixture.get_directory()).unwrap();
         fixture.uploader.run_step().unwrap();
         // The whole gap is required until backfill has stored the block at the history start.
         assert_eq!(fixture.ledger.list_required_gaps(false).unwrap(), Vec::from_iter(has_packs.then_some(1..=254)));
-        assert!(fixture.archive.list_accepted_gaps().is_empty());
-        fixture.uploader.run_step().unwrap();
-        assert_eq!(fixture.archive.list_accepted_gaps().contains(&200), !has_packs);
     }
 }
