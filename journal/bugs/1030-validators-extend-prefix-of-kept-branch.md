@@ -16,10 +16,16 @@ has complete records and no later height. Every later block would have a signer 
 - Apply the rule only up to `resolved_fork_height`. A prefix of a longer kept branch can exceed that height.
 - Refuse to start without `trusted_header`. That also stops the released procedure where the head is provable, and an earlier header would satisfy it.
 
-**Open.** The header is the operator's statement of the head. If it names an earlier block, and the validators get no later one, they extend it. That case is an expected failure.
-Waiting while a peer proves a later block fails if that peer is down or not yet connected, and lets a pruned observer of the abandoned branch halt the procedure.
+**An earlier header.** The header is the operator's statement of the head, and emptied validators extended an earlier block although its holder was running.
+Now a validator that reaches the header first asks its peers for 3 s for a certified child. If it gets one, the marker records that header, which then no longer ends the recovery.
+Any later block, as for `node rejoin`, would let a pruned or Byzantine holder of the abandoned branch halt the procedure. Only a descendant of the header has its child.
+
+**Open, without a fix.** If no node with the child is connected in that time, the validators extend the header. Take two runs: in one the header is the kept head,
+and in the other a stopped observer has later blocks. The validators have the same disks, settings and messages in both. They must resume in the first, so they do in the second.
+That case is an expected failure.
 
 **Tests.** `test_bug_1030_*` in `testing/regressions`. A copied prefix replaces the timed crash. The case without `trusted_header` expected finality to resume without one, which no safe rule allows.
 It now requires the halt, and then sets the header.
 
 **Cost** (not measured). If under a third of the stake has intact records, the chain halts until the operators set the header, and a holder of that head runs.
+The search delays an emptied validator's start at the header by 3 s, or by up to 13 s if a connected peer does not answer (counted).

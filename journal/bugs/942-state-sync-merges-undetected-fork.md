@@ -18,6 +18,8 @@ A model tester found it. The fork itself exceeds P1: 93% of the stake was restor
 **Without a store.** Block times increase along a chain, so a higher state that is not newer than the stored block also proves a fork (added with bug 963). That fixes the reported case without a store.
 
 **Open.** If the other branch is longer and newer, its blocks are in no store that the node reaches, and its peers have pruned them, a fork and a long downtime look the same. That case is an expected failure.
+This holds only for the data that nodes keep now, so it is no proof that a fix is impossible. A header that commits to all earlier block hashes, or a list of them that is never pruned,
+would separate the two. Both change a format, and neither was built.
 
 **Cost.** A state sync lists one segment, and reads each writer's pack of that height (counted). It waits up to 10 s in an outage.
 

@@ -119,7 +119,14 @@ def test_bug_1030_no_intact_record_restart_or_rejoin_lets_validators_extend_a_pr
         assert cluster.get_balance(9) == expected_balance
 
 
-@mark_known_bug(1030)
+def pay_and_keep_branch(cluster: Cluster) -> tuple[int, int]:
+    """Return the kept height and the balance of account 9, after a payment to it."""
+    cluster.run_command("transfer --from=1 --to=9 --amount=100")
+    expected_balance = cluster.get_balance(9)
+    cluster.wait_for_height(cluster.get_height(0) + 3, HOLDER)
+    return keep_branch(cluster, HOLDER), expected_balance
+
+
 def test_bug_1030_validators_do_not_extend_an_earlier_trusted_header():
     with Cluster(interval_ms=100) as cluster:
         add_observer(cluster, HOLDER)
@@ -127,12 +134,41 @@ def test_bug_1030_validators_do_not_extend_an_earlier_trusted_header():
         cluster.start_network()
         cluster.wait_for_height(5, 0, HOLDER)
         earlier_header = cluster.run_command("header 5")
-        cluster.run_command("transfer --from=1 --to=9 --amount=100")
-        expected_balance = cluster.get_balance(9)
-        cluster.wait_for_height(cluster.get_height(0) + 3, HOLDER)
-        kept_height = keep_branch(cluster, HOLDER)
+        kept_height, expected_balance = pay_and_keep_branch(cluster)
         cluster.configure_nodes({"trusted_header": earlier_header})
         cluster.start_nodes(HOLDER, *cluster.indexes)
+        has_resumed = poll_until(lambda: cluster.get_height(0) > kept_height + 15, 30)
+        with check_regression():
+            assert not has_resumed or cluster.get_balance(9) == expected_balance
+
+        cluster.stop_processes(HOLDER, *cluster.indexes)
+        cluster.start_nodes(*cluster.indexes)
+        assert not poll_until(lambda: cluster.get_height(0) > 5, 8), "a restart without HOLDER extended the header"
+        cluster.start_nodes(HOLDER)
+        restart_with_kept_head(cluster, HOLDER)
+        cluster.wait_for_height(kept_height + 15, *cluster.indexes)
+        assert cluster.get_balance(9) == expected_balance
+
+
+@mark_known_bug(1030)
+def test_bug_1030_validators_do_not_extend_an_earlier_trusted_header_while_the_holder_is_down():
+    with Cluster(interval_ms=100) as cluster:
+        add_observer(cluster, HOLDER)
+        cluster.start_nodes(HOLDER)
+        cluster.start_network()
+        cluster.wait_for_height(5, 0, HOLDER)
+        cluster.stop_processes(0, 1, 2, 3)
+        cluster.start_nodes(0)
+        prefix_height = wait_for_value(lambda: cluster.get_height(0))
+        earlier_header = f"{prefix_height}:{cluster.get_status(0, 'block_hash')}"
+        cluster.stop_processes(0)
+        cluster.copy_data_directory(0, cluster.directory / "prefix")
+        cluster.start_nodes(*cluster.indexes)
+        cluster.wait_until_voting(*cluster.indexes)
+        kept_height, expected_balance = pay_and_keep_branch(cluster)
+        cluster.configure_nodes({"trusted_header": earlier_header})
+        shutil.copytree(cluster.directory / "prefix", cluster.get_data_directory(0))
+        cluster.start_nodes(*cluster.indexes)
         has_resumed = poll_until(lambda: cluster.get_height(0) > kept_height + 15, 30)
         with check_regression():
             assert not has_resumed or cluster.get_balance(9) == expected_balance

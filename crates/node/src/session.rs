@@ -109,7 +109,7 @@ impl ReplicaSession {
             key: node.key.clone(),
             settings: qledger_replica::Settings {
                 is_emptied: node.is_emptied(),
-                trusted_height: node.config.trusted_header.map(|trusted| trusted.height),
+                trusted_height: crate::state_sync::read_kept_head_height(&node)?,
                 ..node.config.replica.clone()
             },
             verifier,

@@ -3,7 +3,7 @@
 
 mod client;
 mod export;
-mod later_blocks;
+pub(crate) mod later_blocks;
 pub(crate) mod saved_dispute;
 mod server;
 

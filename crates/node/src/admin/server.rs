@@ -120,7 +120,7 @@ async fn answer_request(node: &Arc<Node>, request: AdminRequest) -> Result<Admin
             let copy = rejoin.clone();
             submit_events(node, move |replica| replica.check_rejoin(&copy).map(|()| Vec::new())).await?;
             let tip = node.get_ledger().context("the node is replacing its state")?.get_head().tip.clone();
-            if let Some(description) = describe_later_block(node, &tip).await {
+            if let Some(description) = describe_later_block(node, &tip, false).await {
                 return Ok(AdminReply::Behind(description));
             }
             if let Err(error) = submit_events(node, |replica| replica.check_kept_head().map(|()| Vec::new())).await {

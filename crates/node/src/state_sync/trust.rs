@@ -3,7 +3,7 @@
 use std::io::ErrorKind;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use qledger_quorum::verify_finality;
@@ -20,6 +20,7 @@ use super::{
     FetchOptions, FetchOutcome, fetch_first_snapshot, fetch_or_recover, fetch_snapshot, install_snapshot, open_ledger,
     wait_for_state_damage,
 };
+use crate::admin::later_blocks::describe_later_block;
 use crate::node::Node;
 
 /// The last `trusted_header` that the data directory was found to contain. Its block may be pruned since.
@@ -31,11 +32,14 @@ const CONFLICT_FILE_NAME: &str = "history-conflict";
 /// The error that showed that the data directory holds two histories.
 const MISMATCH_FILE_NAME: &str = "history-mismatch";
 /// Exists from a start without a block after a resolved fork until the node has caught up (F8).
+/// It is empty, or holds a `trusted_header` whose child a peer has proved.
 const EMPTIED_FILE_NAME: &str = "emptied-after-fork";
 const DAY_MS: u64 = 86_400_000;
 /// After this time on one history, a node no longer stops for a peer's different transition.
 const JOIN_PERIOD_MS: u64 = 3_600_000;
 const FORK_DETECTION_DELAY: Duration = Duration::from_secs(3);
+/// Lets the holders of the kept branch connect to an emptied validator.
+const CHILD_SEARCH_DURATION: Duration = Duration::from_secs(3);
 /// Lets the node connect to the validators of a synced state.
 const OLD_TIP_TIMEOUT: Duration = Duration::from_secs(20);
 const STORE_SEARCH_TIMEOUT: Duration = Duration::from_secs(10);
@@ -85,6 +89,32 @@ pub fn record_empty_start(node: &Node, ledger: Option<&Ledger>) -> Result<()> {
         node.is_emptied.store(read_marker(node, EMPTIED_FILE_NAME)?.is_some(), Ordering::Relaxed);
     }
     Ok(())
+}
+
+/// F8: a second child of `trusted_header` would fork the chain. The result is durable, because its holder may stop.
+pub async fn search_trusted_header_child(node: &Arc<Node>, ledger: &Ledger) -> Result<()> {
+    let tip = Arc::clone(&ledger.get_head().tip);
+    let may_extend = node.is_emptied()
+        && read_kept_head_height(node)? == Some(tip.height)
+        && tip.registry.membership.find_by_key(&node.key.get_public_key()).is_some();
+    let Some(trusted) = node.config.trusted_header.filter(|_| may_extend) else { return Ok(()) };
+    node.connect_validators(&tip.registry.membership);
+    let deadline = Instant::now() + CHILD_SEARCH_DURATION;
+    while Instant::now() < deadline {
+        if let Some(description) = describe_later_block(node, &tip, true).await {
+            tracing::warn!(%trusted, "trusted_header is not the kept branch's head: {description}");
+            return write_marker(node, EMPTIED_FILE_NAME, &trusted);
+        }
+        tokio::time::sleep(RETRY_INTERVAL).await;
+    }
+    Ok(())
+}
+
+/// The height of `trusted_header`, unless a peer has proved its child to this emptied node.
+pub fn read_kept_head_height(node: &Node) -> Result<Option<Height>> {
+    let extended_header = read_marker(node, EMPTIED_FILE_NAME)?;
+    let kept_head = node.config.trusted_header.filter(|trusted| extended_header != Some(trusted.to_string()));
+    Ok(kept_head.map(|trusted| trusted.height))
 }
 
 pub fn clear_emptied_marker(node: &Node) -> Result<()> {
