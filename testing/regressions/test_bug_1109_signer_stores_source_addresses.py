@@ -1,25 +1,22 @@
 """A standby must find moved validators whose source IP addresses differ from their registered ones."""
 
-import struct
-
 import pytest
 
 from cluster import Cluster
 from cluster_operations import configure_remote_signer
 from polling import poll_until
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 PRIMARY, STANDBY = 0, 4
 # 3 s of blocks, in which a primary sends its peers' addresses to its signer.
 REPORT_BLOCK_COUNT = 15
 
 
-def read_stored_addresses(cluster: Cluster) -> list[str]:
-    records = struct.iter_unpack("<33x4sH", (cluster.directory / "signer-data/peer-addresses").read_bytes()[4:])
-    return [f"{'.'.join(map(str, ip_address))}:{port}" for ip_address, port in records]
+def is_source_address_stored(cluster: Cluster, registered_address: str) -> bool:
+    source_address = f"127.0.0.1:{registered_address.split(':')[1]}"
+    return source_address.encode() in (cluster.directory / "signer-data/peer-addresses").read_bytes()
 
 
-@mark_known_bug(1109)
 @pytest.mark.extended("takes over a minute")
 def test_bug_1109_standby_dials_the_registered_addresses_of_inbound_peers() -> None:
     with Cluster() as cluster:
@@ -38,7 +35,7 @@ def test_bug_1109_standby_dials_the_registered_addresses_of_inbound_peers() -> N
                 cluster.restart_node(index)
                 cluster.wait_until_voting(index)
                 cluster.wait_for_blocks(PRIMARY, REPORT_BLOCK_COUNT)
-                if address not in read_stored_addresses(cluster):
+                if is_source_address_stored(cluster, address):
                     break
         cluster.kill_processes(PRIMARY)
         with check_regression():

@@ -65,11 +65,10 @@ pub(crate) async fn supervise_dialers(context: Context) {
 
 fn list_fallback_targets(shared: &Shared) -> Vec<Target> {
     let peers = shared.peers.read();
-    let addresses = peers.fallback_addresses.iter().map(|(key, address)| (*key, address.to_string()));
-    addresses
+    (peers.fallback_addresses.iter())
         .filter(|(key, address)| !peers.pinned_validators.contains(key) && peers.validators.get(key) != Some(address))
         .filter(|(key, _)| !peers.former_keys.values().any(|former_key| former_key == key))
-        .map(|(key, address)| Target { key: Some(key), address, is_fallback: true })
+        .map(|(key, address)| Target { key: Some(*key), address: address.clone(), is_fallback: true })
         .collect()
 }
 

@@ -1,5 +1,6 @@
 //! The public handle and the state that all tasks share.
 
+use std::collections::BTreeSet;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -178,7 +179,7 @@ impl Network {
     }
 
     /// Replaces the addresses that are dialed in addition to the registered ones (N27).
-    pub fn set_fallback_addresses(&self, addresses: Vec<(PublicKey, SocketAddr)>) {
+    pub fn set_fallback_addresses(&self, addresses: Vec<(PublicKey, String)>) {
         let mut peers = self.0.peers.write();
         if peers.fallback_addresses != addresses {
             peers.fallback_addresses = addresses;
@@ -186,15 +187,18 @@ impl Network {
         }
     }
 
-    /// The connected validators' addresses, ordered by key. It omits pinned ones, which may be valid only on this host.
-    pub fn list_validator_addresses(&self) -> Vec<(PublicKey, SocketAddr)> {
-        let peers = self.0.peers.read();
-        let sessions = peers.iterate_open_sessions().map(|session| (session.peer, session.get_listen_address()));
-        let mut addresses: Vec<_> = sessions
-            .filter(|(key, _)| peers.validators.contains_key(key) && !peers.pinned_validators.contains(key))
-            .collect();
-        addresses.sort();
-        addresses
+    /// The connected validators' session addresses and registered ones, ordered by key: behind NAT, a peer does not listen
+    /// at its source address. It omits pinned ones, which may be valid only on this host.
+    pub fn list_validator_addresses(&self) -> Vec<(PublicKey, String)> {
+        let (peers, mut addresses) = (self.0.peers.read(), BTreeSet::new());
+        for session in peers.iterate_open_sessions().filter(|session| !peers.pinned_validators.contains(&session.peer))
+        {
+            if let Some(registered) = peers.validators.get(&session.peer) {
+                addresses.insert((session.peer, registered.clone()));
+                addresses.insert((session.peer, session.get_listen_address().to_string()));
+            }
+        }
+        addresses.into_iter().collect()
     }
 
     /// Replaces the keys that are served in addition to the validators.

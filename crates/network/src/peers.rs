@@ -20,7 +20,7 @@ pub(crate) struct PeerTable {
     /// The validators that are dialed at no reported address (N26).
     pub pinned_validators: HashSet<PublicKey>,
     /// Further addresses to dial, each with its expected key (N27). They grant no role.
-    pub fallback_addresses: Vec<(PublicKey, SocketAddr)>,
+    pub fallback_addresses: Vec<(PublicKey, String)>,
     /// Whether the membership has the own key.
     pub is_validator: bool,
     observers: HashSet<PublicKey>,

@@ -32,7 +32,7 @@ pub(super) enum KeyRequest {
     ExchangeAddresses(PeerAddresses),
 }
 
-pub(super) type PeerAddresses = Vec<(qledger_types::PublicKey, std::net::SocketAddr)>;
+pub(super) type PeerAddresses = Vec<(qledger_types::PublicKey, String)>;
 
 pub(super) type SignatureReply = Option<Result<qledger_types::Signature, String>>;
 
