@@ -145,6 +145,16 @@ fn swap_through_sockets(arguments: &Arguments) -> Result<ExitCode> {
         .as_ref()
         .map(|path| resolve_program(path, arguments.program_arguments.clone()))
         .transpose()?;
+    if let ([node], Some(program), None) = (&nodes[..], &program, requested)
+        && let Some(implementation) = node.find_other_standby_implementation(program)?
+    {
+        print_line!("The node is a standby. Its program of {implementation} is replaced, and no swap is declared.");
+        if arguments.dry_run {
+            return Ok(ExitCode::SUCCESS);
+        }
+        node.admin.swap_executor(None, Some(ProgramReplacement { implementation, program: program.clone() }))?;
+        return Ok(convert_to_exit_code(unreachable_count == 0));
+    }
 
     let (mut suggested, mut targets) = (Targets::new(), Targets::new());
     for node in &nodes {

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use qledger_devnet::Layout;
+use qledger_execution::{ExecutorProcess, Program};
 use qledger_node::Config;
 use qledger_node::admin::{AdminClient, AdminStatus};
 use qledger_node::key_file::open_key;
@@ -50,6 +51,17 @@ impl Node {
     pub fn list_ready_executors(&self) -> Vec<ImplementationId> {
         let ready = self.status.executors.iter().filter(|executor| executor.state == ExecutorState::Ready);
         ready.map(|executor| executor.implementation).collect()
+    }
+
+    /// The registered implementation that `program` names, if the node is a standby that lists another one as its own.
+    /// A standby reads no blocks, so it misses its primary's swaps.
+    pub fn find_other_standby_implementation(&self, program: &Program) -> Result<Option<String>> {
+        if !self.status.is_standby {
+            return Ok(None);
+        }
+        let name = ExecutorProcess::start(program, &self.status.chain_id, 1, None)?.get_name().to_owned();
+        let names = &self.status.membership.implementations;
+        Ok(Some(name).filter(|name| names.contains(name) && *name != names[usize::from(self.implementation)]))
     }
 
     /// A return to the confirmed implementation gets no declaration, so the unconfirmed swap would stay in effect.
