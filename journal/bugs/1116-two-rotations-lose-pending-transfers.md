@@ -1,4 +1,4 @@
-# Bug 1116 (open): two key rotations before an owner's restart lose its pending transfers
+# Bug 1116: two key rotations before an owner's restart lose its pending transfers
 
 A model tester found it. It is a remaining case of [bug 1055](1055-owner-stores-rotation-and-loses-batches.md).
 
@@ -7,9 +7,16 @@ None settled within 25 s, in 2 of 2 runs. After one rotation, all settled in bot
 
 **Cause** (by reading). The node replays the first rotation, which clears its lane. `drop_orphans` resubmits the batches only if the lane's new key is the node's, but it is the intermediate key.
 
-**Why it is open.** No fix was built. The node could keep a cleared lane's batches until it has caught up, and so knows whether it owns that lane.
+**Fix.** A node that is no validator keeps a cleared lane's batches until it has caught up, and resubmits them if it then owns that lane.
+
+**Cost** (counted). An observer that catches up deletes those batches later.
 
 **Not reproduced.** Bug 1055 also names another node that extends the lane with the new key first. With a second node that used the key file, all 100 transfers settled, whether the owner
 stopped before the rotation, after it, or after that node (1 run each). A standby with a remote signer was not run.
 
-**Test.** `testing/regressions/test_bug_1116_*`, which is expected to fail with two rotations.
+**Test.** `testing/regressions/test_bug_1116_*`.
+
+## Open
+
+By reading, the batches are still lost if the node restarts between storing the two rotations, or catches up before the second one is recorded. Nothing then shows that the lane will be its own.
+Keeping every cleared lane for an hour on every observer would cover that, but prevents the pruning of the batch log (bug 322).

@@ -8,7 +8,7 @@ from cluster import Cluster
 from cluster_clients import open_account, submit_transactions
 from cluster_operations import prepare_rotation
 from polling import poll_until, wait_for_value
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 from test_bug_1055_owner_stores_rotation_and_loses_batches import OWNER, PEERS, TRANSFER_COUNT, start_uplink_proxy
 
 
@@ -17,7 +17,7 @@ def is_stored_at_owner(cluster, transfer):
     return any(transfer.data[-24:] in path.read_bytes() for path in paths)
 
 
-@pytest.mark.parametrize("rotation_count", [1, pytest.param(2, marks=mark_known_bug(1116))])
+@pytest.mark.parametrize("rotation_count", [1, 2])
 def test_bug_1116_owner_resubmits_its_batches_after_rotations(rotation_count):
     with Cluster(interval_ms=50) as cluster:
         uplink_failure = threading.Event()

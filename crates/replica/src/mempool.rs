@@ -528,7 +528,7 @@ impl Mempool {
     ) -> bool {
         self.set_clock(context);
         self.sealer.is_caught_up = is_caught_up && !self.poll_repair(context, outbox);
-        self.takeovers.take_due_batches(outbox, is_caught_up);
+        self.takeovers.take_due_batches(context, outbox, is_caught_up);
         let view = View::new(context, &self.lanes, &self.load);
         self.isolation.release_intake(context, outbox, &mut self.sealer);
         if is_caught_up || context.validator.is_none() {

@@ -34,6 +34,8 @@ pub(super) struct Takeovers {
     inherited: Vec<Hash>,
     /// The own lane's cleared batches, with the end of their retention.
     retained: Option<(u64, Vec<Hash>)>,
+    /// By lane, the cleared batches of a node that is no successor, until it has caught up: a later rotation may give it that lane.
+    unassigned: BTreeMap<ValidatorId, Vec<Hash>>,
 }
 
 /// This node's index among the connected, voting validators after the owner of `lane`, in cyclic id order.
@@ -78,7 +80,10 @@ impl Takeovers {
             let end_ms = context.now.monotonic_ms.saturating_add(OWNER_RETENTION_MS);
             self.retained.get_or_insert((end_ms, Vec::new())).1.append(orphans);
         }
-        let Some(rank) = find_rank(context, lane) else { return false };
+        let Some(rank) = find_rank(context, lane) else {
+            self.unassigned.entry(lane).or_default().append(orphans);
+            return false;
+        };
         let mut remaining = BTreeSet::from_iter(orphans.iter().copied());
         branch.retain(|batch| remaining.remove(&batch.hash));
         orphans.retain(|hash| remaining.contains(hash));
@@ -96,7 +101,12 @@ impl Takeovers {
     }
 
     /// Takes the batches that fewer than [`SUCCESSOR_COUNT`] validators have claimed, of each lane whose turn has come.
-    pub fn take_due_batches(&mut self, outbox: &mut Outbox, is_caught_up: bool) {
+    pub fn take_due_batches(&mut self, context: &Context, outbox: &mut Outbox, is_caught_up: bool) {
+        for (lane, batches) in
+            self.unassigned.extract_if(.., |_, _| is_caught_up).filter(|(_, batches)| !batches.is_empty())
+        {
+            outbox.push_effect(Effect::DropBatches { batches, resubmit: context.validator == Some(lane) });
+        }
         // Until then the node seals nothing, and does not know which transactions have executed.
         if is_caught_up && !self.inherited.is_empty() {
             outbox.push_effect(Effect::DropBatches { batches: std::mem::take(&mut self.inherited), resubmit: true });
