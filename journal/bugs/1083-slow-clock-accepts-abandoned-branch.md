@@ -10,9 +10,9 @@ A model tester found it on f84e0518. It is a remaining case of bug 963.
 
 **Options** (by reasoning). The height alone also rises while the peer syncs abandoned blocks. Without any rule for a growing branch, an emptied node could not sync after key rotations (bug 994).
 
-**Open**, as part of bug 963, and without a test of its own. With a clock that is earlier than the last abandoned block, the node still accepts a validator that is itself syncing that branch, or a Byzantine one that states its heads in order.
+**Open**, as part of bug 963. With a clock that is earlier than the last abandoned block, the node still accepts a validator that is itself syncing that branch, or a Byzantine one that states its heads in order.
 The runbook's `trusted_header` excludes both.
 
-**Test.** `test_bug_1083_*` in `testing/regressions`. No test has a peer that forges the header.
+**Test.** `test_bug_1083_*` in `testing/regressions`. The one with a syncing peer is extended, and expected to fail with the slow clock. No test has a peer that forges the header.
 
 **Cost** (counted). An emptied node accepts a growing branch one query later, which is 1 s. It verifies one certificate per such peer and second.

@@ -142,3 +142,26 @@ def test_bug_1083_emptied_validator_with_a_slow_clock_takes_no_abandoned_block()
         cluster.wait_for_json(2, "/v1/status")
         with check_regression():
             assert not poll_until(lambda: cluster.get_height(2), 20)
+
+
+@pytest.mark.extended("takes about a minute")
+@pytest.mark.parametrize("clock_offset", ["+0", pytest.param("-120", marks=mark_known_bug(963))])
+def test_bug_1083_emptied_validator_takes_no_abandoned_block_from_a_syncing_peer(clock_offset):
+    with Cluster(interval_ms=100) as cluster:
+        build_fork(cluster, 30, 5)
+        fork_height = cluster.get_height(3)
+        cluster.stop_processes(*cluster.indexes)
+        cluster.configure_nodes({"replica.resolved_fork_height": fork_height})
+        for index in (1, 2):
+            shutil.rmtree(cluster.get_data_directory(index))
+        shutil.copytree(cluster.directory / "backup-1", cluster.get_data_directory(1))
+        cluster.start_nodes(1)
+        cluster.start_nodes(2, environment=build_fixed_clock_environment(clock_offset))
+        cluster.wait_for_height(1, 1)
+        wait_for_value(lambda: cluster.get_status(2, "connected_validator_count"))
+        # Validator 2 queries the head of validator 1 every second, and then sees it rise to the abandoned one.
+        assert not poll_until(lambda: cluster.get_height(2) >= fork_height, 3)
+        cluster.start_nodes(3)
+        poll_until(lambda: cluster.get_height(1) >= fork_height, 20)
+        with check_regression():
+            assert not poll_until(lambda: cluster.get_height(2) >= fork_height, 15)

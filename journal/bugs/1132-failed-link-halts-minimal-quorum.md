@@ -1,0 +1,12 @@
+# Bug 1132 (open): one failed link halts the chain while a validator is down
+
+A model tester saw it once, and another reproduced it.
+
+**How it shows** (measured, four validators, 200 ms blocks). One validator is stopped, and the other three finalize blocks. Then the link between two of them fails, and both still reach the third.
+In each of six such combinations the chain finalized at most three blocks in 40 s. With all four running, one failed link did not slow it: about 200 blocks.
+
+**Cause** (by reading the specification). The quorum needs all three. Without collectors each validator sends only its own votes (C4), so neither end of the link sees a prevote quorum, and neither precommits the block.
+
+**Why it is open.** No fix was tried. A validator could relay the prevote quorum that it holds to peers that time out. Finality resumes once the link returns.
+
+**Test.** `test_bug_1132_*` in `testing/regressions`, which is expected to fail with a stopped validator.

@@ -1,0 +1,12 @@
+# Bug 1136 (open): after an outage of the only honest listed node, a client stays on a history of former keys
+
+It is the remaining case of [bug 1088](1088-stored-silence-ignores-honest-majority.md). A model tester reproduced it.
+
+**How it shows** (measured, with the command and the SDK). A new client lists one node that serves a history of former keys, and one honest node. The honest node is silent during the first read.
+It then answers in 0.15 or 0.5 s, but the next read still returns the false balance as verified. Without the outage, the honest node decides.
+
+**Cause.** A node with a stored silence that is marked unavailable gets 94 ms, unless fewer nodes have answered than have not (K4). With one node of each kind, that exception does not apply.
+
+**Why it is open.** No fix was tried. Without the stored silence, one silent node delays every command by 3 s. A trusted header from after the key rotation excludes the false history.
+
+**Test.** `test_bug_1136_*` in `testing/regressions` (extended), which is expected to fail after the outage.

@@ -1,0 +1,12 @@
+# Bug 1137 (open): a survey that times out after a transition hides a fork from the next process
+
+It is the remaining case of [bug 1085](1085-slow-node-hides-fork.md). A model tester reproduced it.
+
+**How it shows** (measured, with the command and the SDK). A client has stored a head of one branch. The other branch has two transitions above that height. A node serves the first one and then stalls, so the read fails.
+The next process reads from an intact node of the other branch, and reports no conflict. Without the failed read it reports one. The test's proxy shortens the page; an honest node's page has 16 transitions.
+
+**Cause** (by reading). A survey that times out stores its last verified transition as the head (K3). Only the process remembers that the previous head is not yet compared.
+
+**Why it is open.** No fix was tried. The state could keep the previous head until a survey has compared it.
+
+**Test.** `test_bug_1137_*` in `testing/regressions`, which is expected to fail after the failed survey.
