@@ -116,7 +116,9 @@ class Cluster:
         shutil.copytree(self.get_data_directory(index), target, ignore=shutil.ignore_patterns("admin.sock"))
 
     def get_first_local_height(self, index: int) -> int:
-        return min((int(path.stem) for path in self.get_data_directory(index).glob("blocks/*.log")), default=0)
+        """The start of the lowest block segment, sealed or open. It is 0 while the node has no sealed segment."""
+        paths = [path for path in self.get_data_directory(index).glob("blocks/*") if path.suffix in (".log", ".open")]
+        return min(int(path.stem) for path in paths) if any(path.suffix == ".log" for path in paths) else 0
 
     def get_operator_key_path(self, index: int) -> Path:
         names = [validator["operator"] for validator in self.genesis["validators"]]

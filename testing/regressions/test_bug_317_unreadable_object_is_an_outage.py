@@ -16,9 +16,12 @@ def start_archiving(cluster):
 
 def make_pack_unreadable(cluster, first_height):
     """Like a bad sector, a symbolic link to itself fails each read with an error other than ENOENT."""
-    path = next(cluster.directory.glob(f"store/*/v1/blocks/000000/{first_height:012}/*"))
-    path.unlink()
-    path.symlink_to(path.name)
+    # The directory has several packs if an upload was repeated, and only the catalog names the valid one.
+    paths = list(cluster.directory.glob(f"store/*/v1/blocks/000000/{first_height:012}/*"))
+    assert paths, f"the store has no pack with first_height={first_height}"
+    for path in paths:
+        path.unlink()
+        path.symlink_to(path.name)
 
 
 def test_bug_317_unreadable_object_does_not_suspend_other_reads():
