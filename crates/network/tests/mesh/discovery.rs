@@ -81,10 +81,11 @@ async fn test_bug_1084_address_that_the_validator_never_announced_is_not_dialed(
     let [reporter, standby, observer, bystander] = [0, 1, 2, 3].map(|index| Node::spawn(build_config(index)));
     let proxy = Proxy::connect_nodes(&reporter, &standby).await;
     proxy.set_target(&bystander);
-    let (initial_count, start_time) = (proxy.get_connection_count(), Instant::now());
+    let initial_count = proxy.get_connection_count();
     observer.network.set_validators([reporter.get_entry(), (standby.key, UNREACHABLE_ADDRESS.to_owned())]);
-    while start_time.elapsed() < Duration::from_secs(60) {
+    // At least 60 s. The nodes share this thread, so a stall of any length delays them and uses only one iteration.
+    for _ in 0..1200 {
         assert_eq!(proxy.get_connection_count(), initial_count, "known issue 1084: the reported address was dialed");
-        tokio::time::sleep(Duration::from_millis(50)).await;
+        sleep_ms(50).await;
     }
 }
