@@ -16,7 +16,20 @@ A repetition finds the same transfer, so `pay` does not advise one.
 **Cost** (counted). A run with a rejected row and a journal of version 1 searches each such sender's statement once more. An unrelated transfer of version 1 with the same
 three fields also gives `unknown`, unless `--created-at` excludes it.
 
-## Open
+## A correction under rule version 1
 
-If the other copy paid a *correction* under rule version 1, no field links that transfer to the row, and the search does not find it.
-`--retry-rejected` then pays the original too. `test_bug_1061_row_that_version_1_corrected_is_not_paid_again` is expected to fail.
+If the other copy paid a *correction* under rule version 1, the search did not find it, and `--retry-rejected` paid the original too. So did another correction.
+
+**Fix.** No field links a correction to its row, so `pay` refuses unless the blocks exclude one: no transfer of version 1 outside the journal may follow the row's rejection or expiry (K23).
+
+| Option, compared by reasoning | Result |
+|---|---|
+| Search the statements of the row's two accounts | Misses a correction of both accounts |
+| Refuse every such retry | Also refuses a row that was rejected or expired just before the upgrade |
+| **Read the blocks, and stop at the first such transfer** | Chosen |
+
+**Test.** `test_bug_1061_row_that_version_1_corrected_is_not_paid_again`.
+
+**Cost** (counted). On a chain with other traffic, nearly every such retry or correction is refused, and the row needs `--cancel` and a new batch. On an idle chain the run reads every block from the result through 1,024 heights after the upgrade.
+
+**Limit.** A stale journal still reports the original as `rejected`, because that row itself was not paid.

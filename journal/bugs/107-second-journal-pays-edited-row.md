@@ -28,7 +28,11 @@ After an upgrade to rule version 3, nodes refuse all batch lookups with the head
 Under rule version 2 that refusal would stop every member's commands as soon as the nodes are upgraded, so the case remains until `qledger upgrade`. A proxy that adds `User-Agent` also defeats it.
 
 **Open.** No exact fix of that case exists. Two machines with an earlier release run no code of this one, and a node sees the same requests for an edit as for a row of another batch, because a reference is a hash of the unpublished batch id.
-If this release added the row, its marker could publish the batch id for the nodes to test every transfer against. That needs a new index in each node, does not cover a node that lies, and was not built.
+If this release added the row, its marker could publish the batch id for the nodes to test every transfer against. That needs a new index in each node, does not cover a node that lies, and was not built. It is neither small nor safe:
+
+- A marker holds 63 bits, so an id of up to 256 bytes needs up to 33 markers or a new body, and becomes public.
+- An edit can change the sender, so admission would hash every transfer with every published id, occurrence and generation. Any account could publish ids to slow every node.
+- The two releases sign the same body for a row. Only the request headers distinguish them, which a proxy changes, so the proxy case would remain too.
 
 The earlier program signs that transfer, so only four parties could stop it:
 

@@ -13,6 +13,13 @@ an id that is not canonical only with that batch's journal. An invisible id has 
 
 **Cost.** Not measured.
 
-## Open
+## The named journal
 
-A named journal still keeps a refused id, because replacing it caused a second payment (bug 1118). Its test is an expected failure.
+Replacing any id without attempts caused a second payment (bug 1118), because that run had only timed out.
+
+**Fix.** A run removes the id from its journal only when it refuses that id, which follows the lookup that finds no marker of it. A timeout or a signal leaves the id. Storing the id only after the lookup would repeat bug 1118.
+
+`--dry-run` disagreed with the real run about a journal that only the state directory links, a named journal of another id, and a journal of rule version 1. It now reads all three.
+It still uses no network, so it cannot recognize an id that only the ledger has, and its error says so.
+
+**Cost** (counted). Three more syncs for a refused id. With a configured network, `--dry-run` creates the state directory.

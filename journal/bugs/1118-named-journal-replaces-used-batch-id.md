@@ -6,7 +6,7 @@ Found by a model tester. It is a regression of the fix of bug 1103.
 
 **Cause.** A journal without orders took any equivalent id. The failed run also overwrote the state directory's link to the journal with attempts.
 
-**Fix.** A stored id is never replaced, which reopens bug 1103. The alternative, a lookup of every replaced id, is a larger change. An overwritten link is kept under another name.
+**Fix.** A stored id is never replaced, and only the run that refuses it removes it (bug 1103). The alternative, a lookup of every replaced id, is a larger change. An overwritten link is kept under another name.
 
 **Test.** `test_bug_1118_*` in `testing/regressions`.
 

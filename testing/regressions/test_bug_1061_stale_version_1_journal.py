@@ -10,7 +10,6 @@ from cluster import Cluster
 from cluster_clients import create_genesis_sender, settle_transactions
 from cluster_payments import pay_rows, read_row_statuses
 from qledger import Transfer
-from regression import check_regression, mark_known_bug
 from test_bug_102_rule_version_3 import AMOUNT, sign_version_1
 
 SENDER, RECIPIENT = 5, 1
@@ -50,21 +49,26 @@ def test_bug_1061_row_that_version_1_retried_is_neither_rejected_nor_corrected(i
         assert (results, cluster.get_balance(RECIPIENT) - initial_balance) == expected
 
 
-@mark_known_bug(1061)
-def test_bug_1061_row_that_version_1_corrected_is_not_paid_again():
+@pytest.mark.parametrize("rows", [ORIGINAL_ROWS, [(SENDER, RECIPIENT, AMOUNT - 2)]], ids=["retry", "other_correction"])
+@pytest.mark.parametrize("correction_sender", [SENDER, SENDER + 1])
+def test_bug_1061_row_that_version_1_corrected_is_not_paid_again(correction_sender, rows):
     with Cluster("--rule-version=1") as cluster:
         cluster.start_network()
         sender, initial_balance = create_genesis_sender(cluster, SENDER), cluster.get_balance(RECIPIENT)
         rejected = sign_version_1(cluster, sender, uuid.uuid4())
         (cluster.directory / "journal").write_bytes(encode_rejected_journal(rejected))
+        # The journal has the rejection at height 1.
+        cluster.wait_for_blocks(0, 1)
+        sender = create_genesis_sender(cluster, correction_sender)
         correction = sign_version_1(cluster, sender, uuid.uuid4(), Transfer(RECIPIENT, AMOUNT - 1))
         settle_transactions(cluster, 0, [correction])
         cluster.record_change("upgrade")
         cluster.wait_for_blocks(0, 3)
         assert cluster.get_balance(RECIPIENT) - initial_balance == AMOUNT - 1
-        pay_rows(cluster, "a", ORIGINAL_ROWS, "--journal=journal --retry-rejected")
-        with check_regression():
-            assert cluster.get_balance(RECIPIENT) - initial_balance == AMOUNT - 1
+        assert pay_rows(cluster, "a", rows, "--journal=journal --retry-rejected") == 3
+        assert pay_rows(cluster, "a", ORIGINAL_ROWS, "--journal=journal --cancel") == 1
+        assert pay_rows(cluster, "a", rows, "--journal=journal --retry-rejected") == 3
+        assert cluster.get_balance(RECIPIENT) - initial_balance == AMOUNT - 1
 
 
 def test_bug_1061_equal_transfer_of_version_1_gives_no_advice_to_repeat():

@@ -3,7 +3,6 @@
 import pytest
 
 from cluster import Cluster
-from regression import check_regression, mark_known_bug
 from test_bug_1063_equivalent_batch_id import AMOUNT, BATCH_ID, DECOMPOSED_ID, pay_as_earlier_release
 
 # No lookup covers this form of `TYPED_ID`.
@@ -36,7 +35,6 @@ def test_bug_1102_later_journal_of_a_file_reveals_an_equivalent_id(arguments):
         assert (run_pay(cluster, USED_ID, **arguments).returncode, cluster.get_balance(7)) == (0, initial_balance)
 
 
-@mark_known_bug(1103)
 def test_bug_1103_named_journal_accepts_the_id_that_a_refusal_prints():
     with Cluster("--rule-version=2") as cluster:
         cluster.start_network()
@@ -47,8 +45,7 @@ def test_bug_1103_named_journal_accepts_the_id_that_a_refusal_prints():
         for index, (refused_id, printed_id) in enumerate([(USED_ID, TYPED_ID), (BATCH_ID, DECOMPOSED_ID)]):
             batch_ids = [refused_id, printed_id, refused_id, "another batch", printed_id]
             results = [run_pay(cluster, batch_id, f"--journal=journal-{index}") for batch_id in batch_ids]
-            with check_regression():
-                assert [result.returncode for result in results] == [3, 0, 3, 3, 0], results[1].stderr
+            assert [result.returncode for result in results] == [3, 0, 3, 3, 0], results[1].stderr
         assert cluster.get_balance(7) - initial_balance == AMOUNT
 
 
@@ -58,3 +55,17 @@ def test_bug_1103_dry_run_refuses_a_new_id_that_is_not_canonical():
             result = run_pay(cluster, batch_id, "--dry-run")
             assert (result.returncode, message in result.stderr) == (1, True), result.stderr
         assert run_pay(cluster, TYPED_ID, "--dry-run").returncode == 0
+
+
+def test_bug_1103_dry_run_reads_the_linked_and_the_named_journal():
+    with Cluster("--rule-version=2") as cluster:
+        cluster.start_network()
+        pay_as_earlier_release(cluster, USED_ID)
+        assert run_pay(cluster, USED_ID, input_name="first/a.csv").returncode == 0
+        for batch_id, flags, expected_statuses in [
+            (TYPED_ID, "", [1, 3]),
+            (USED_ID, "", [0, 0]),
+            ("another batch", "--journal=first/a.csv.pay-journal", [1, 3]),
+        ]:
+            results = [run_pay(cluster, batch_id, f"{flags} {mode}", "copy/b.csv") for mode in ("--dry-run", "")]
+            assert [result.returncode for result in results] == expected_statuses, batch_id

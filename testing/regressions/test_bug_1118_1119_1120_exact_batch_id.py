@@ -6,7 +6,6 @@ import pytest
 
 from cluster import Cluster
 from cluster_clients import create_genesis_sender
-from regression import check_regression, mark_known_bug
 from test_bug_102_rule_version_3 import AMOUNT as VERSION_1_AMOUNT
 from test_bug_102_rule_version_3 import sign_version_1
 from test_bug_1061_stale_version_1_journal import RECIPIENT, SENDER, encode_rejected_journal
@@ -52,7 +51,6 @@ def test_bug_1119_exact_id_is_accepted_beside_another_senders_journal(paid_clust
     assert cluster.get_balance(7) == initial_balance
 
 
-@mark_known_bug(1120)
 def test_bug_1120_version_1_journal_accepts_the_id_that_a_refusal_prints():
     with Cluster("--rule-version=1") as cluster:
         cluster.start_network()
@@ -68,5 +66,4 @@ def test_bug_1120_version_1_journal_accepts_the_id_that_a_refusal_prints():
             return cluster.try_command(f"pay a.csv {flags} --batch-id", batch_id, machine=machine).returncode
 
         assert [retry_batch("a", DECOMPOSED_ID), retry_batch("b", BATCH_ID)] == [0, 3]
-        with check_regression():
-            assert retry_batch("b", DECOMPOSED_ID) == 0
+        assert retry_batch("b", DECOMPOSED_ID) == 0

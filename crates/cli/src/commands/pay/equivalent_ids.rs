@@ -1,4 +1,4 @@
-//! Batch ids that are displayed alike but have different bytes, and so different references (K22).
+//! Batch ids that differ only in case or are displayed alike. They have different references (K22).
 //!
 //! An id is never normalized: earlier releases accepted every form, and their batches would be paid again.
 
@@ -10,17 +10,26 @@ use anyhow::{Context, Result, bail, ensure};
 use icu_normalizer::{ComposingNormalizerBorrowed, DecomposingNormalizerBorrowed};
 use icu_properties::CodePointSetData;
 use icu_properties::props::DefaultIgnorableCodePoint;
-use qledger_client::{CheckOptions, Payment, TransactionOutcome};
-use qledger_types::Hash;
+use qledger_client::{CheckOptions, Client, Payment, TransactionOutcome};
+use qledger_types::{Hash, HashTag};
 
 use super::batch::Registration;
 use super::journal::Journal;
 use super::location::{get_default_path, has_journal};
 use super::sender::Sender;
 use super::unrecorded::allows_earlier_releases;
+use crate::sending::SenderKeys;
 
 /// Every release sends a marker for this many of a file's lowest senders.
 const MARKED_SENDER_COUNT: usize = 16;
+/// The top 24 bits of an id marker's `deadline_ms`. The other bits are a digest of the exact id.
+const ID_MARKER_PREFIX: u64 = 0xff_fffe;
+const ID_DIGEST_BITS: u32 = 40;
+
+/// The ledger has no batch with exactly this id, and the id is refused for a new one.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct RefusedIdError(pub String);
 
 fn canonicalize_batch_id(batch_id: &str) -> String {
     let ignorable_set = CodePointSetData::new::<DefaultIgnorableCodePoint>();
@@ -34,8 +43,37 @@ fn canonicalize_batch_id(batch_id: &str) -> String {
     ComposingNormalizerBorrowed::new_nfc().normalize(visible_text.trim()).into()
 }
 
+/// The upper case expands letters such as `ß`, and the lower case of `İ` has a redundant dot.
+fn fold_case(text: &str) -> String {
+    text.to_lowercase().to_uppercase().to_lowercase().replace("i\u{307}", "i")
+}
+
+/// Replaces each non-ASCII character with its prototype of UTS #39. `batch-1` and `batch-l` stay distinct.
+fn replace_confusables(text: &str) -> String {
+    let replace_character =
+        |character: char| match String::from_iter(unicode_security::skeleton(&character.to_string())) {
+            _ if character.is_ascii() => character.to_string(),
+            // The prototype of `I` is `l`.
+            prototype if prototype == "l" && character.is_uppercase() => "I".into(),
+            prototype => prototype,
+        };
+    text.chars().map(replace_character).collect()
+}
+
+/// Ids that share one of these forms are equivalent. A lower-case ASCII id is its own only form.
+///
+/// The cases of a letter can have different prototypes, as `N` and `v` for Greek nu, so no single form suffices.
+fn list_folded_ids(batch_id: &str) -> BTreeSet<String> {
+    let decomposed_id =
+        DecomposingNormalizerBorrowed::new_nfkd().normalize(&canonicalize_batch_id(batch_id)).into_owned();
+    [fold_case(&decomposed_id), decomposed_id]
+        .iter()
+        .map(|id| canonicalize_batch_id(&fold_case(&replace_confusables(id))))
+        .collect()
+}
+
 fn are_ids_equivalent(first_id: &str, second_id: &str) -> bool {
-    canonicalize_batch_id(first_id) == canonicalize_batch_id(second_id)
+    !list_folded_ids(first_id).is_disjoint(&list_folded_ids(second_id))
 }
 
 pub fn check_new_batch_id(batch_id: &str) -> Result<()> {
@@ -85,7 +123,9 @@ pub fn check_journaled_ids(
         let journal = read_until(|_| false);
         match journal.as_ref().unwrap_or(&prefix).get_batch_id() {
             _ if journal.as_ref().is_some_and(|journal| journal.get_attempts().is_empty()) => {}
-            Some(used_id) if used_id != batch_id => conflict = Some((path, describe_equivalent_id(batch_id, used_id))),
+            Some(used_id) if used_id != batch_id => {
+                conflict = Some((path, describe_equivalent_id(batch_id, Some(used_id))))
+            }
             _ if journal.is_some() => return Ok(true),
             _ => {}
         }
@@ -96,22 +136,35 @@ pub fn check_journaled_ids(
     }
 }
 
-/// The checks of `batch_id` that need no network.
-pub fn check_id_offline(input_path: &Path, journal_path: &Path, batch_id: &str) -> Result<()> {
-    let directories = Vec::from_iter([input_path, journal_path].into_iter().filter_map(Path::parent));
-    if check_journaled_ids(journal_path, &directories, None, batch_id)? {
-        return Ok(());
+/// The checks of `batch_id` that need no network. `is_named` is whether `--journal` gave `journal_path`.
+pub fn check_id_offline(
+    input_path: &Path,
+    journal_path: &Path,
+    is_named: bool,
+    client: Option<&Client>,
+    batch_id: &str,
+) -> Result<()> {
+    let journal = File::open(journal_path).ok().and_then(|file| Journal::read_file(file).ok());
+    if let Some(journal) = journal.as_ref().filter(|_| is_named) {
+        journal.check_batch_id(batch_id).with_context(|| format!("cannot use journal {}", journal_path.display()))?;
     }
-    check_new_batch_id(batch_id).context("only an existing batch can have this id")
+    let is_version_1 =
+        journal.is_some_and(|journal| journal.get_batch_id().is_none() && !journal.get_attempts().is_empty());
+    let directories = [input_path.parent(), journal_path.parent(), client.and_then(Client::get_state_directory)];
+    let directories = Vec::from_iter(directories.into_iter().flatten());
+    check_journaled_ids(journal_path, &directories, client.map(Client::get_chain_id), batch_id)
+        .and_then(|is_known| if is_known || is_version_1 { Ok(()) } else { check_new_batch_id(batch_id) })
+        .context("only an existing batch can have this id, and --dry-run does not read the ledger")
 }
 
-fn describe_equivalent_id(batch_id: &str, used_id: &str) -> String {
+/// `used_id` is `None` if only its hash is known.
+fn describe_equivalent_id(batch_id: &str, used_id: Option<&str>) -> String {
+    let used_id = used_id.map_or("another id".into(), |id| format!("the id \"{}\"", id.escape_default()));
     format!(
-        "--batch-id \"{}\" is ambiguous: an existing batch has the id \"{}\", which is displayed alike. Nothing was \
-         sent. A file that was already sent needs exactly the code points of its first --batch-id, because any other id \
-         pays it again. Only a batch that was never sent may get a visibly different --batch-id",
-        batch_id.escape_default(),
-        used_id.escape_default()
+        "--batch-id \"{}\" is ambiguous: an existing batch has {used_id}, which differs only in case or is displayed \
+         alike. No row was sent. A file that was already sent needs exactly the code points of its first --batch-id, \
+         because any other id pays it again. Only a batch that was never sent may get a visibly different --batch-id",
+        batch_id.escape_default()
     )
 }
 
@@ -119,9 +172,12 @@ fn describe_equivalent_id(batch_id: &str, used_id: &str) -> String {
 fn list_equivalent_ids(batch_id: &str) -> BTreeSet<String> {
     let canonical_id = canonicalize_batch_id(batch_id);
     let decomposed_id = DecomposingNormalizerBorrowed::new_nfd().normalize(&canonical_id).into_owned();
+    let (lower_case_id, upper_case_id) = (canonical_id.to_lowercase(), canonical_id.to_uppercase());
+    let capitalized_id = upper_case_id.chars().take(1).chain(lower_case_id.chars().skip(1)).collect();
     [canonical_id.replace(' ', "\u{a0}"), canonical_id.replace(" - ", " \u{2013} "), decomposed_id, canonical_id]
         .into_iter()
         .flat_map(|id| [format!("\u{feff}{id}"), id])
+        .chain([lower_case_id, upper_case_id, capitalized_id])
         .filter(|id| id != batch_id)
         .collect()
 }
@@ -139,10 +195,95 @@ impl Sender {
             .map(|(from, id)| (id, Payment { unused_through, ..registration.build_marker(from, id) }))
             .unzip();
         let outcomes = self.client.check_payments(&mut markers, CheckOptions::ALWAYS_LOOK_UP).await?;
-        match ids.into_iter().zip(outcomes).find_map(|(id, outcome)| Some((id, outcome?))) {
-            Some((_, TransactionOutcome::Unknown { reason })) => bail!(reason),
-            Some((used_id, _)) => bail!(describe_equivalent_id(&self.batch_id, used_id)),
-            None => Ok(()),
+        for (used_id, outcome) in ids.into_iter().zip(outcomes) {
+            match outcome {
+                Some(TransactionOutcome::Unknown { reason }) => bail!(reason),
+                // An id marker may be this batch's own, which `find_missing_id_markers` decides.
+                Some(outcome) if !self.is_id_marker(&outcome).await? => {
+                    bail!(RefusedIdError(describe_equivalent_id(&self.batch_id, Some(used_id))))
+                }
+                _ => {}
+            }
         }
+        Ok(())
+    }
+
+    /// The id markers that the ledger lacks. Each consumes the marker reference of a folded form of the id, so consensus
+    /// admits one of several equivalent ids for each sender. Fails if another id has one of those references.
+    pub async fn find_missing_id_markers(&self, registration: &Registration) -> Result<Vec<Payment>> {
+        let hash = Hash::from_value(HashTag::BatchContent, &self.batch_id);
+        let digest = u64::from_le_bytes(*hash.0.first_chunk().expect("a digest has 32 bytes"));
+        let deadline_ms = (ID_MARKER_PREFIX << ID_DIGEST_BITS) | (digest % (1 << ID_DIGEST_BITS));
+        let (unused_through, mut markers) = (self.get_bound().await?, Vec::new());
+        for folded_id in list_folded_ids(&self.batch_id).iter().filter(|id| **id != self.batch_id) {
+            let build_marker =
+                |from: &_| Payment { unused_through, deadline_ms, ..registration.build_marker(*from, folded_id) };
+            markers.extend(registration.get_senders().iter().map(build_marker));
+        }
+        if markers.is_empty() {
+            return Ok(markers);
+        }
+        let outcomes = self.client.check_payments(&mut markers, CheckOptions::ALWAYS_LOOK_UP).await?;
+        outcomes.iter().flatten().try_for_each(|outcome| self.check_id_marker(outcome))?;
+        Ok(markers
+            .into_iter()
+            .zip(outcomes)
+            .filter_map(|(marker, outcome)| outcome.is_none().then_some(marker))
+            .collect())
+    }
+
+    pub async fn send_id_markers(&self, markers: &[Payment], keys: &SenderKeys) -> Result<()> {
+        let outcomes = self.client.send_payments(markers, &|from| keys.get_key(from)).await;
+        outcomes.iter().try_for_each(|outcome| self.check_id_marker(outcome))
+    }
+
+    fn check_id_marker(&self, outcome: &TransactionOutcome) -> Result<()> {
+        match outcome {
+            TransactionOutcome::Cancelled(_) => Ok(()),
+            TransactionOutcome::Unknown { reason } => bail!("cannot record --batch-id on the ledger: {reason}"),
+            _ => bail!(RefusedIdError(describe_equivalent_id(&self.batch_id, None))),
+        }
+    }
+
+    /// Fails if `outcome`, the result of this batch's own marker reference, is the id marker of an equivalent id.
+    pub async fn check_own_reference(&self, outcome: &TransactionOutcome) -> Result<()> {
+        ensure!(!self.is_id_marker(outcome).await?, RefusedIdError(describe_equivalent_id(&self.batch_id, None)));
+        Ok(())
+    }
+
+    async fn is_id_marker(&self, outcome: &TransactionOutcome) -> Result<bool> {
+        let TransactionOutcome::Mismatch(receipt) = outcome else { return Ok(false) };
+        let bodies = self.client.get_bodies(&[(receipt.height, receipt.id)]).await?;
+        Ok(bodies[&receipt.id].deadline_ms.get() >> ID_DIGEST_BITS == ID_MARKER_PREFIX)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn ids_are_equivalent_only_by_case_or_non_ascii_confusables() {
+        for (first_id, second_id) in [
+            ("payroll-01", "PayRoll-01"),
+            ("payroll-01", "p\u{430}yroll-\u{ff10}1"),
+            ("BILL", "\u{412}\u{406}LL"),
+            ("nov", "no\u{3bd}"),
+            ("\u{412}\u{41d}", "\u{432}\u{43d}"),
+            ("Stra\u{df}e", "STRASSE"),
+            ("\u{130}zmir", "izmir"),
+        ] {
+            assert!(are_ids_equivalent(first_id, second_id), "{first_id} and {second_id}");
+        }
+        for (first_id, second_id) in [("a-1", "a-l"), ("a-I", "a-l"), ("a-n", "a-v"), ("l\u{f6}hne", "lohne")] {
+            assert!(!are_ids_equivalent(first_id, second_id), "{first_id} and {second_id}");
+        }
+    }
+
+    /// Such an id needs no id marker.
+    #[test]
+    fn lower_case_ascii_id_is_its_own_only_form() {
+        let batch_id = String::from_iter(('!'..='~').filter(|character| !character.is_ascii_uppercase()));
+        assert_eq!(list_folded_ids(&batch_id), BTreeSet::from([batch_id]));
     }
 }

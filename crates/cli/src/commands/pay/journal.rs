@@ -7,6 +7,7 @@
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::fs::File;
 use std::io::{BufReader, Read};
+use std::ops::Range;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 
@@ -82,6 +83,8 @@ pub struct Journal {
     committed_length: u64,
     attempts: Vec<Attempt>,
     batch_id: Option<String>,
+    /// The frame of `batch_id`, until an entry follows that may depend on that id.
+    unused_id_frame: Option<Range<u64>>,
     registration: Option<Registration>,
     marked_senders: BTreeSet<AccountId>,
     file_deadlines: BTreeSet<u64>,
@@ -110,6 +113,7 @@ impl Journal {
             committed_length,
             attempts,
             batch_id,
+            unused_id_frame: None,
             registration,
             marked_senders,
             file_deadlines,
@@ -136,10 +140,14 @@ impl Journal {
         // A killed run may have written its last header without syncing it.
         journal.write_header(journal.committed_length)?;
         qledger_files::sync_parent(path)?;
-        if let Some(actual) = &journal.batch_id {
+        journal.check_batch_id(batch_id).map(|()| journal)
+    }
+
+    pub fn check_batch_id(&self, batch_id: &str) -> Result<()> {
+        if let Some(actual) = &self.batch_id {
             ensure!(actual == batch_id, "it is for batch id {actual:?}, expected {batch_id:?}");
         }
-        Ok(journal)
+        Ok(())
     }
 
     /// A stored id is never replaced: even without attempts, it may be that of a batch that another copy has paid.
@@ -148,6 +156,20 @@ impl Journal {
             self.append_entry(Entry::BatchId(batch_id.into()))?;
         }
         Ok(())
+    }
+
+    /// Removes the id, unless an entry depends on it. The ledger must have shown that no batch has that id.
+    pub fn remove_unused_id(&mut self) -> Result<()> {
+        let Some(frame) = self.unused_id_frame.take() else { return Ok(()) };
+        // These are results and labels of version 1. If a crash loses them, the next run obtains them again.
+        let mut later_frames = vec![0; usize::try_from(self.committed_length - frame.end)?];
+        self.file.read_exact_at(&mut later_frames, frame.end)?;
+        self.write_header(frame.start)?;
+        (self.batch_id, self.committed_length) = (None, frame.start);
+        self.file.write_all_at(&later_frames, frame.start)?;
+        self.file.sync_data()?;
+        self.committed_length += later_frames.len() as u64;
+        self.write_header(self.committed_length)
     }
 
     /// Takes no lock, and writes nothing.
@@ -165,14 +187,14 @@ impl Journal {
         let mut journal = Self::new(file, chain_id, committed_length);
         let mut offset = HEADER_BYTES;
         while offset < committed_length && !is_sufficient(&journal) {
-            let length = journal.replay_frame(&mut reader);
+            let length = journal.replay_frame(&mut reader, offset);
             offset += length.with_context(|| format!("it is damaged or truncated at offset {offset}"))?;
         }
         Ok(journal)
     }
 
     /// Returns the frame's length.
-    fn replay_frame(&mut self, reader: &mut impl Read) -> Result<u64> {
+    fn replay_frame(&mut self, reader: &mut impl Read, offset: u64) -> Result<u64> {
         let (length, checksum) = <(u32, u32)>::deserialize_reader(reader)?;
         let mut payload = Vec::new();
         reader.take(length.into()).read_to_end(&mut payload)?;
@@ -180,8 +202,18 @@ impl Journal {
             payload.len() == length as usize && crc32fast::hash(&payload) == checksum,
             "the frame fails its checksum"
         );
-        self.apply_entry(borsh::from_slice(&payload)?)?;
-        Ok(FRAME_PREFIX_BYTES + u64::from(length))
+        let frame_length = FRAME_PREFIX_BYTES + u64::from(length);
+        self.apply_frame(borsh::from_slice(&payload)?, offset..offset + frame_length)?;
+        Ok(frame_length)
+    }
+
+    fn apply_frame(&mut self, entry: Entry, frame: Range<u64>) -> Result<()> {
+        match entry {
+            Entry::BatchId(_) => self.unused_id_frame = Some(frame),
+            Entry::Resolved(_) | Entry::Decided(_) | Entry::Labels(_) => {}
+            _ => self.unused_id_frame = None,
+        }
+        self.apply_entry(entry)
     }
 
     fn apply_entry(&mut self, entry: Entry) -> Result<()> {
@@ -257,8 +289,9 @@ impl Journal {
         self.file.write_all_at(&frame, self.committed_length)?;
         self.file.sync_data()?;
         // Advanced first, so that no later append overwrites a frame that a failed header write may have committed.
+        let offset = self.committed_length;
         self.committed_length += frame.len() as u64;
-        self.apply_entry(entry)?;
+        self.apply_frame(entry, offset..self.committed_length)?;
         self.write_header(self.committed_length)
     }
 
@@ -336,5 +369,26 @@ mod tests {
                 assert!(Journal::open(&path, Hash::ZERO, "batch").is_err(), "offset {offset}");
             }
         }
+    }
+
+    #[test]
+    fn id_is_removed_only_if_no_attempt_follows_it() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("journal");
+        let payment = Payment { from: 1, to: 2, amount: 3, reference: "a".into() };
+        let order = Order { row: (&payment).into(), generation: 0, unused_through: None };
+        let row = SignedRow { payment, transaction_bytes: [7; 176], replaced_index: None };
+        let mut journal = Journal::open_without_storing_id(&path, Hash::ZERO, "refused").unwrap();
+        journal.append_entry(Entry::Signed(vec![row])).unwrap();
+        journal.store_batch_id("refused").unwrap();
+        journal.append_entry(Entry::Decided(vec![(0, Resolution::Expired, None)])).unwrap();
+        drop(journal);
+        Journal::open(&path, Hash::ZERO, "refused").unwrap().remove_unused_id().unwrap();
+
+        let mut journal = Journal::open(&path, Hash::ZERO, "used").unwrap();
+        assert_eq!(journal.get_attempts()[0].resolution, Some(Resolution::Expired));
+        journal.append_entry(Entry::Labelled { orders: vec![(order, Some(0), None)], is_cancel: false }).unwrap();
+        journal.remove_unused_id().unwrap();
+        assert_eq!(Journal::read_file(File::open(&path).unwrap()).unwrap().get_batch_id(), Some("used"));
     }
 }

@@ -35,7 +35,9 @@ impl Sender {
         let build_marker = |from: &_| Payment { unused_through, ..registration.build_marker(*from, &self.batch_id) };
         let mut markers = Vec::from_iter(senders.iter().map(build_marker));
         let outcomes = self.client.check_payments(&mut markers, CheckOptions::ALWAYS_LOOK_UP).await?;
-        outcomes.iter().flatten().try_for_each(|outcome| self.check_marker(registration, outcome))?;
+        for outcome in outcomes.iter().flatten() {
+            self.check_marker(registration, outcome).await?;
+        }
         let mut are_missing = outcomes.iter().map(Option::is_none);
         markers.retain(|_| are_missing.next() == Some(true));
         Ok(markers)
@@ -54,17 +56,23 @@ impl Sender {
         }
         self.fence_late_markers(markers, keys).await?;
         let outcomes = self.client.send_payments(markers, &|from| keys.get_key(from)).await;
-        outcomes.iter().try_for_each(|outcome| self.check_marker(registration, outcome))?;
+        for outcome in &outcomes {
+            self.check_marker(registration, outcome).await?;
+        }
         if self.stop_reason.get().is_none() {
             self.append_entry(Entry::Marked(senders))?;
         }
         Ok(())
     }
 
-    fn check_marker(&self, registration: &Registration, outcome: &TransactionOutcome) -> Result<()> {
+    async fn check_marker(&self, registration: &Registration, outcome: &TransactionOutcome) -> Result<()> {
         match outcome {
             TransactionOutcome::Unknown { reason } => drop(self.stop_reason.set(reason.clone())),
-            _ => ensure!(registration.is_marker(outcome), self.describe_used_batch_id()),
+            _ if registration.is_marker(outcome) => {}
+            _ => {
+                self.check_own_reference(outcome).await?;
+                bail!(self.describe_used_batch_id());
+            }
         }
         Ok(())
     }

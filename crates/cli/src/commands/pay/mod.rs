@@ -31,7 +31,7 @@ use qledger_types::{AccountId, Height};
 
 use self::attempt::Attempt;
 use self::batch::parse_batch_id;
-use self::equivalent_ids::{check_id_offline, check_journaled_ids};
+use self::equivalent_ids::{RefusedIdError, check_id_offline, check_journaled_ids};
 pub use self::input::read_payments;
 use self::input::{PaymentRow, sum_amounts};
 use self::journal::{Journal, may_hold_attempts};
@@ -118,11 +118,14 @@ fn pay_file(arguments: &Arguments, input_path: &Path, journal_path: &mut PathBuf
     let Some(batch_id) = arguments.batch_id.clone() else {
         return Ok(ExitCode::SUCCESS);
     };
+    let client = arguments.network.build_client(Duration::from_secs(arguments.timeout.into()));
     if arguments.dry_run {
         let journal_path = resolve_path(journal_path).unwrap_or_else(|_| journal_path.clone());
-        return check_id_offline(input_path, &journal_path, &batch_id).map(|()| ExitCode::SUCCESS);
+        let is_named = arguments.journal.is_some();
+        check_id_offline(input_path, &journal_path, is_named, client.as_ref().ok(), &batch_id)?;
+        return Ok(ExitCode::SUCCESS);
     }
-    let client = arguments.network.build_client(Duration::from_secs(arguments.timeout.into()))?;
+    let client = client?;
     let state_directory = client.get_state_directory().context("the client has no state directory")?;
     let had_journal = has_journal(journal_path);
     if arguments.journal.is_none() {
@@ -158,7 +161,12 @@ fn pay_file(arguments: &Arguments, input_path: &Path, journal_path: &mut PathBuf
             let options = ReportOptions { are_rejections_confirmed: false, has_version_1_header };
             mark_unknown(write_result_file(&sender, &result_path, options))?;
         }
-        send_payments(&sender).await?;
+        let result = send_payments(&sender).await;
+        if result.as_ref().is_err_and(|error| error.is::<RefusedIdError>()) {
+            let removal = sender.journal.lock().remove_unused_id();
+            removal.unwrap_or_else(|error| print_progress!("cannot remove the refused id from the journal: {error:#}"));
+        }
+        result?;
         let confirmation = sender.confirm_rejections().await;
         anyhow::Ok(confirmation.context("cannot verify that no copy has retried the rejected rows"))
     };

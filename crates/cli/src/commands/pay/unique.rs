@@ -9,7 +9,7 @@ use qledger_types::Height;
 
 use super::attempt::Attempt;
 use super::batch::{MAX_GENERATIONS, Order, RowId, build_alias_search, compute_file_deadline};
-use super::equivalent_ids::check_new_batch_id;
+use super::equivalent_ids::{RefusedIdError, check_new_batch_id};
 use super::journal::Entry;
 use super::labels::UNVERIFIED_LABEL;
 use super::matching::list_removed_attempts;
@@ -50,7 +50,7 @@ impl Sender {
         let markers = mark_unknown(self.find_missing_markers(&registration, &unmarked_senders, bound).await)?;
         let has_marker = is_registered || markers.len() < unmarked_senders.len();
         if let Some(id_conflict) = &self.id_conflict {
-            ensure!(has_marker, "{id_conflict}");
+            ensure!(has_marker, RefusedIdError(id_conflict.clone()));
             self.journal.lock().store_batch_id(&self.batch_id)?;
         }
         let is_known_batch = has_marker || stored.is_some();
@@ -73,7 +73,12 @@ impl Sender {
             mark_unknown(self.check_equivalent_ids(&registration).await)?;
         }
         if !is_known_batch && !has_version_1_rows {
-            mark_unknown(check_new_batch_id(&self.batch_id))?;
+            mark_unknown(check_new_batch_id(&self.batch_id).map_err(|error| RefusedIdError(error.to_string()).into()))?;
+        }
+        let id_markers =
+            if has_marker { Vec::new() } else { mark_unknown(self.find_missing_id_markers(&registration).await)? };
+        if has_version_1_rows && !self.arguments.cancel {
+            mark_unknown(self.check_version_1_corrections(&orders).await)?;
         }
         if !self.arguments.cancel && orders.iter().any(|order| order.generation > 0) {
             mark_unknown(self.check_unrecorded_rows(&registration, false).await)?;
@@ -81,6 +86,8 @@ impl Sender {
         let senders = orders.iter().map(|order| order.row.from).chain(markers.iter().map(|marker| marker.id.from));
         let keys = SenderKeys::load_keys(&self.client, &self.arguments.key_paths, senders.collect()).await;
         let keys = Arc::new(mark_unknown(keys)?);
+        // Before the batch's own markers, with which later runs skip the checks of the id.
+        mark_unknown(self.send_id_markers(&id_markers, &keys).await)?;
 
         let adds_rows = candidates.iter().any(|(_, index)| index.is_none());
         let pays_added_row = !self.arguments.cancel && self.has_added_row(orders.iter().map(|order| order.row));

@@ -4,12 +4,12 @@ use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
-use futures_util::{StreamExt, stream};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use qledger_client::SentPayments;
 use qledger_schema::ReceiptView;
-use qledger_types::{AccountId, Height, MAX_LIFETIME, TransactionKind};
+use qledger_types::{AccountId, Height, MAX_LIFETIME, Receipt, TransactionId, TransactionKind};
 
-use super::attempt::Attempt;
+use super::attempt::{Attempt, Resolution};
 use super::batch::{Order, RowId, build_alias_search};
 use super::matching::map_current_attempts;
 use super::sender::{MAX_CONCURRENT_CHUNKS, Sender};
@@ -69,23 +69,10 @@ impl Sender {
     ///
     /// `includes_originals` adds the journal's rows that the file lacks, because each of `rows` may be their correction.
     pub async fn check_version_1_history(&self, mut rows: Vec<RowId>, includes_originals: bool) -> Result<()> {
-        let (bound, upgrade_height) = (self.get_bound().await?.unwrap_or(0), self.client.get_window()?.upgrade_height);
-        if bound >= upgrade_height {
-            return Ok(());
-        }
-        // A node that is behind may lack the last blocks that can execute such a transfer.
-        if self.client.get_verified_height() < upgrade_height + MAX_LIFETIME {
-            self.client.get_linearizable_height().await?;
-        }
-        let last_height = self.client.get_verified_height().min(upgrade_height + MAX_LIFETIME);
-        let journaled_ids: HashSet<_> = (self.journal.lock().get_attempts().iter())
-            .filter_map(|attempt| Some(attempt.get_transaction()?.body.compute_id(&self.client.get_chain_id())))
-            .collect();
+        let Some((bound, last_height)) = self.fetch_version_1_heights().await? else { return Ok(()) };
+        let journaled_ids = self.list_version_1_ids();
         if includes_originals && !rows.is_empty() {
-            // Also those that a marker has closed: it excludes no transfer of version 1.
-            let file_rows: HashSet<_> = self.get_rows().iter().copied().collect();
-            let journaled_rows = map_current_attempts(self.journal.lock().get_attempts()).into_keys();
-            rows.extend(journaled_rows.filter(|row| !file_rows.contains(row)));
+            rows.extend(self.list_original_rows());
         }
         let mut rows_by_sender = BTreeMap::<AccountId, HashSet<_>>::new();
         for row in rows {
@@ -112,5 +99,70 @@ impl Sender {
             }
         }
         Ok(())
+    }
+
+    /// Fails if another copy may have paid a correction under rule version 1, of the row of one of `orders` or of a row
+    /// that the file lacks. A correction can change every field, so any transfer after that row's result may be one.
+    pub async fn check_version_1_corrections(&self, orders: &[Order]) -> Result<()> {
+        let rows = orders.iter().map(|order| order.row).chain(self.list_original_rows());
+        let group_ids: HashSet<_> = rows.map(RowId::get_group_id).collect();
+        let find_result_height = |attempt: &Attempt| {
+            let transaction = attempt.get_transaction().filter(|_| group_ids.contains(&attempt.get_row()))?;
+            let is_expired = attempt.resolution == Some(Resolution::Expired);
+            let height = attempt.get_rejection_height().or(is_expired.then(|| transaction.body.expiry_height.get()))?;
+            Some((height, attempt.get_row()))
+        };
+        let first_result = self.journal.lock().get_attempts().iter().filter_map(find_result_height).min();
+        let Some((result_height, row)) = first_result.filter(|_| !orders.is_empty()) else { return Ok(()) };
+        let Some((bound, last_height)) = self.fetch_version_1_heights().await? else { return Ok(()) };
+        let (first_height, journaled_ids) = (result_height.max(bound) + 1, self.list_version_1_ids());
+        if first_height > last_height {
+            return Ok(());
+        }
+        let RowId { from, to, amount, .. } = row;
+        let message = format!(
+            "cannot verify that no copy of this journal paid a correction of this row under rule version 1: from {from}, \
+             to {to}, amount {amount}. Nothing was sent. Run the latest version of the file with --cancel and its latest \
+             --journal, and pay the rows that are then rejected in a new batch"
+        );
+        let is_unknown_transfer = |receipt: &&Receipt| {
+            receipt.is_settled()
+                && receipt.get_kind() == Some(TransactionKind::Transfer)
+                && receipt.get_consumed_payment().is_none()
+                && !journaled_ids.contains(&receipt.id)
+        };
+        let mut blocks = self.client.stream_blocks(first_height..=last_height);
+        while let Some((header, receipts)) = blocks.try_next().await.with_context(|| message.clone())? {
+            if let Some(Receipt { id, .. }) = receipts.iter().find(is_unknown_transfer) {
+                bail!("{message}. The journal lacks the later transfer {id} in block {}", header.height);
+            }
+        }
+        Ok(())
+    }
+
+    /// The batch's bound, and the last height that can execute a row of version 1. `None` if the bound excludes such rows.
+    async fn fetch_version_1_heights(&self) -> Result<Option<(Height, Height)>> {
+        let (bound, upgrade_height) = (self.get_bound().await?.unwrap_or(0), self.client.get_window()?.upgrade_height);
+        if bound >= upgrade_height {
+            return Ok(None);
+        }
+        // A node that is behind may lack the last blocks that can execute such a transfer.
+        if self.client.get_verified_height() < upgrade_height + MAX_LIFETIME {
+            self.client.get_linearizable_height().await?;
+        }
+        Ok(Some((bound, self.client.get_verified_height().min(upgrade_height + MAX_LIFETIME))))
+    }
+
+    fn list_version_1_ids(&self) -> HashSet<TransactionId> {
+        (self.journal.lock().get_attempts().iter())
+            .filter_map(|attempt| Some(attempt.get_transaction()?.body.compute_id(&self.client.get_chain_id())))
+            .collect()
+    }
+
+    /// The journal's rows that the file lacks, also those that a marker has closed: it excludes no transfer of version 1.
+    fn list_original_rows(&self) -> Vec<RowId> {
+        let file_rows: HashSet<_> = self.get_rows().iter().copied().collect();
+        let journaled_rows = map_current_attempts(self.journal.lock().get_attempts()).into_keys();
+        journaled_rows.filter(|row| !file_rows.contains(row)).collect()
     }
 }
