@@ -1,4 +1,4 @@
-# Bug 1077 (open): An archive outage stops clients with an archived trusted header
+# Bug 1077 (partly fixed): An archive outage stops clients with an archived trusted header
 
 Found by a model tester. It is a remaining case of bug 521.
 
@@ -9,4 +9,13 @@ Found by a model tester. It is a remaining case of bug 521.
 **Options.** Using the record after `overloaded` passed the test, and was undone because of [bug 1100](1100-store-outage-hides-other-branch.md).
 Skipping the request whenever a record exists also passed it, and has the same defect.
 
-**Test.** `test_bug_1077_*` in `testing/regressions`, which is expected to fail.
+**Fix.** The record shows that the stored head descends from the trusted header, and since [bug 1108](1108-one-pruned-node-hides-fork.md) the client knows whether it has compared each later head.
+If no listed node serves or contradicts the block, both libraries accept the record after the survey, unless a head from that height on is uncompared (K6).
+
+**Cost** (counted). In an outage, one more request to each listed node.
+
+**Tests.** `test_bug_1077_*` in `testing/regressions`. The case of an idle client is expected to fail.
+
+## Open
+
+A client without a record, or whose stored head no node serves either, still fails. The nodes then give the same answers as in bug 1100, where they are on another branch, so accepting them would restore that bug.

@@ -15,7 +15,7 @@ The next survey repeats the comparison. A survey that times out no longer stores
 | Accept any node's blocks | A node of the lower branch hides the fork |
 | **Accept a node that has the highest tip's parent** | Chosen |
 
-**Limits.** A height that the answering node has pruned is skipped, as before ([bug 1108](1108-one-pruned-node-hides-fork.md)). The pending comparison is not stored, so it is lost if a process stores a later head and exits before its next survey ([bug 1137](1137-stored-transition-hides-fork.md)).
+**Limits.** A height that the answering node had pruned was skipped, and the pending comparison was not stored. Bugs [1108](1108-one-pruned-node-hides-fork.md) and [1129](1129-failed-survey-hides-fork.md) fix both.
 
 **Tests.** `testing/regressions/test_bug_1085_1086_slow_node.py`.
 

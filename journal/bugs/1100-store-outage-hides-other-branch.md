@@ -6,12 +6,10 @@ Found by a model tester. It was a regression of the fix of bug 1077.
 
 **Cause.** That node's `overloaded` let the client use its record of an earlier check, which says nothing about the nodes' current branch.
 
-**Fix.** That fix is undone, so [bug 1077](1077-store-outage-stops-clients-with-trusted-header.md) is open again.
+**Fix.** That fix is undone. A later one for [bug 1077](1077-store-outage-stops-clients-with-trusted-header.md) requires a compared stored head.
 
 **Options.** Using the record only after every listed node has failed still accepts the other branch if they share a store. It was not run.
 
 **Test.** `test_bug_1100_*` in `testing/regressions`, for the command and the SDK.
 
 **Cost.** Bug 1077.
-
-**Limit.** K6 still accepts the record after one node's `history_unavailable` ([bug 1115](1115-pruned-node-confirms-trusted-header.md)).

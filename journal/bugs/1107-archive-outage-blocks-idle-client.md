@@ -6,7 +6,7 @@ Found by a model tester. It is a regression from the fix of bug 1085.
 
 **Cause.** A node answers `overloaded` for an archived block that it cannot read, and that failed the survey's comparison of the stored head.
 
-**Fix.** Both libraries skip a height once every node that answered the survey has reported an archive outage for it (K3).
+**First fix.** Both libraries skipped a height once every node that answered the survey had reported an archive outage for it.
 They recognize the outage by its message, which 04284e4 also sends.
 
 | Option, compared by reasoning | Result |
@@ -14,13 +14,13 @@ They recognize the outage by its message, which 04284e4 also sends.
 | Skip after one node's refusal | Hides a fork that another node reveals, like bug 1100 |
 | Count every `overloaded` | Load hides a fork |
 | Require every listed node | One stopped node restores the bug |
-| **Require every node that answered the survey** | Chosen |
+| **Require every node that answered the survey** | Chosen at first |
 
 **Tests.** `testing/regressions/test_bug_1107_1114_stored_head_comparison.py`.
 
 **Cost** (counted). In an outage, the comparison goes to every node.
 
-## Open
+## Second fix
 
-The skipped head is not stored, so a fork below it stays undetected after the outage, as in 04284e4.
-A node that answers the survey and then neither serves nor refuses the blocks in this way still fails the call during the outage ([bug 1127](1127-lagging-node-in-archive-outage.md)).
+The skipped head was not stored, so a fork below it stayed undetected after the outage, as in 04284e4. The condition also caused [bug 1127](1127-lagging-node-in-archive-outage.md).
+The rule of [bug 1108](1108-one-pruned-node-hides-fork.md) replaces it: the head is stored, and compared once a node serves its height.

@@ -1,4 +1,4 @@
-# Bug 1115 (open): one pruned listed node hides a branch that contradicts the trusted header
+# Bug 1115: one pruned listed node hides a branch that contradicts the trusted header
 
 A model suspected it during the fix of [bug 1100](1100-store-outage-hides-other-branch.md), and a model-written test showed it on f57c140a.
 
@@ -8,6 +8,11 @@ It then lists that node first, and three that serve another block at that height
 **Cause** (by reading). `fetch_trusted_header` accepts the record of the earlier check after the first `history_unavailable` (K6), and asks no other node.
 That record says nothing about the nodes' current branch.
 
-**Why it is open.** No fix was built. The client could use the record only if no listed node serves the block, as for [bug 1108](1108-one-pruned-node-hides-fork.md). If all have pruned it, only a more recent trusted header helps.
+**Fix.** As for [bug 1108](1108-one-pruned-node-hides-fork.md), both libraries then ask every listed node (K6). If none serves the block, another block at that height fails the call.
+That block needs a valid certificate, or one faulty node could lock out the clients of pruned nodes.
 
-**Test.** `test_bug_1115_*` in `testing/regressions/test_bug_1108_pruned_node_hides_fork.py`, which is expected to fail if the pruned node is listed.
+**Limit.** If all answering nodes have pruned the block, the record still suffices (bug 521).
+
+**Cost** (counted). While the first node lacks the block, each new process sends one more request to each listed node, and waits up to 3 s for a slow one. A more recent trusted header avoids that.
+
+**Tests.** `test_bug_1115_*` in `testing/regressions/test_bug_1108_pruned_node_hides_fork.py`. They delete the uncompared head, which would reveal the fork too.

@@ -1,4 +1,4 @@
-# Bug 1127 (open): in an archive outage, one lagging listed node fails the calls of idle and new clients
+# Bug 1127: in an archive outage, one lagging listed node fails the calls of idle and new clients
 
 A model tester found it. It is a remaining case of [bug 1107](1107-archive-outage-blocks-idle-client.md), and so a regression from the fix of bug 1085. The commands of 04284e4 do not have it.
 
@@ -8,6 +8,8 @@ A model tester found it. It is a remaining case of [bug 1107](1107-archive-outag
 **Cause** (by reading). K3 skips a height only if every node that answered the survey reports the outage. The lagging node answers the survey, but reports no outage, and lacks the highest header's parent.
 So no node can complete the comparison. A new client compares the lagging node's own height, which is archived too.
 
-**Why it is open.** No fix was built. The client could require the outage only from the nodes that have that parent. Removing the lagging node from the list avoids the bug.
+**Fix.** The rule of [bug 1108](1108-one-pruned-node-hides-fork.md) replaces that condition. Every node is asked once, and a head that none serves is compared in later surveys.
 
-**Test.** `test_bug_1127_*` in `testing/regressions`, which is expected to fail. Proxies give the outage's answer, and the same read without the lagging node must succeed.
+**Cost** (counted). In an outage, each survey can wait 2 s for the lagging node to refuse the parent's height.
+
+**Test.** `test_bug_1127_*` in `testing/regressions`. Proxies give the outage's answer.

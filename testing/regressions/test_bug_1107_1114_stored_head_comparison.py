@@ -10,7 +10,7 @@ import qledger.state
 from cluster_clients import create_client
 from proxies import start_http_proxy
 from qledger import ConflictError
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 from test_bug_1085_1086_slow_node import cluster as cluster
 from test_bug_1085_1086_slow_node import copy_first_state, has_conflict, read_balance
 
@@ -66,7 +66,7 @@ def test_bug_1107_archive_outage_of_some_nodes_hides_no_fork(cluster, client_kin
 @parametrize_clients
 @pytest.mark.parametrize(
     "message",
-    ["the node is at its limit", pytest.param(OUTAGE_MESSAGE, marks=mark_known_bug(1107))],
+    ["the node is at its limit", OUTAGE_MESSAGE],
     ids=["limit", "outage"],
 )
 def test_bug_1107_refusal_by_all_nodes_hides_no_fork(cluster, client_kind, message):

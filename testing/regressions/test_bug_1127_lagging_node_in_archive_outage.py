@@ -5,14 +5,13 @@ import pytest
 from cluster import Cluster
 from cluster_operations import override_address
 from proxies import TcpProxy
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 from test_bug_1085_1086_slow_node import read_balance
 from test_bug_1107_1114_stored_head_comparison import read_stored_height, start_refusing_proxy
 
 LAGGING_NODE = 2
 
 
-@mark_known_bug(1127)
 @pytest.mark.parametrize("client_kind", ["command", "sdk"])
 def test_bug_1127_lagging_node_fails_no_read_in_an_archive_outage(client_kind):
     with Cluster() as cluster:

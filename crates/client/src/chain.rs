@@ -61,7 +61,7 @@ pub(crate) struct VerifiedChain {
     /// No answer relies on a header above this height, so a transition discards such a header without a conflict.
     pub committed_height: Height,
     /// The head before the first of the surveys that have not succeeded. It is not yet compared with later heads (K3).
-    pub uncompared_height: Option<Height>,
+    pub uncompared_head: Option<Arc<CertifiedHeader>>,
 }
 
 /// Verifies one epoch's headers without borrowing the chain, so that no lock is held during signature checks.
@@ -120,7 +120,7 @@ impl VerifiedChain {
             eviction_queue: VecDeque::new(),
             certificates: BTreeMap::new(),
             committed_height: 0,
-            uncompared_height: None,
+            uncompared_head: None,
         })
     }
 
@@ -277,6 +277,12 @@ impl VerifiedChain {
         let cached = self.get_header(header.height).map(|cached| (cached.block_hash, cached.result));
         let (block_hash, result) = cached.or_else(|| self.get_header(header.height.checked_add(1)?)?.parent)?;
         Some(VerifiedHeader::new(header, result)).filter(|verified| verified.block_hash == block_hash)
+    }
+
+    /// Whether a known membership has certified `certified`, in any branch.
+    pub fn has_valid_certificate(&self, certified: &CertifiedHeader) -> bool {
+        let verifier = self.build_verifier(certified.header.membership_epoch);
+        verifier.and_then(|verifier| verifier.verify_header(certified)).is_ok()
     }
 
     /// Like [`Self::check_consistency`], and requires that a header of retired keys, or its child, is cached.

@@ -18,22 +18,25 @@ pub(crate) struct LeaseGuard {
 }
 
 impl Lease {
+    /// Fails with the current holder, unless that one has held it for `duration`.
+    pub fn try_acquire(&self, duration: Duration) -> Result<LeaseGuard, (Instant, watch::Receiver<()>)> {
+        let mut holder = self.holder.lock();
+        if let Some(current) =
+            holder.as_ref().filter(|(start, receiver)| receiver.has_changed().is_ok() && start.elapsed() < duration)
+        {
+            return Err(current.clone());
+        }
+        let (_sender, receiver) = watch::channel(());
+        *holder = Some((Instant::now(), receiver));
+        Ok(LeaseGuard { _sender })
+    }
+
     /// Returns `None` after waiting until another holder has released it, or has held it for `duration`. The caller
     /// then checks whether the work is done, and tries again otherwise.
     pub async fn acquire_or_wait(&self, duration: Duration) -> Option<LeaseGuard> {
-        let (start, mut receiver) = {
-            let mut holder = self.holder.lock();
-            match holder
-                .as_ref()
-                .filter(|(start, receiver)| receiver.has_changed().is_ok() && start.elapsed() < duration)
-            {
-                Some(current) => current.clone(),
-                None => {
-                    let (_sender, receiver) = watch::channel(());
-                    *holder = Some((Instant::now(), receiver));
-                    return Some(LeaseGuard { _sender });
-                }
-            }
+        let (start, mut receiver) = match self.try_acquire(duration) {
+            Ok(guard) => return Some(guard),
+            Err(holder) => holder,
         };
         let _ = timeout(duration.saturating_sub(start.elapsed()), receiver.changed()).await;
         None

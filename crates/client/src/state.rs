@@ -1,5 +1,6 @@
 //! A verified chain that is shared with other processes through the state directory.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
@@ -9,7 +10,7 @@ use qledger_types::{CertifiedHeader, Genesis, Height, TrustedHeader};
 
 use crate::chain::VerifiedChain;
 use crate::lease::Lease;
-use crate::store::{HeadSummary, LOCK_FILE_NAME, STATE_VERSION, Store, TrustedRecord};
+use crate::store::{HeadSummary, LOCK_FILE_NAME, STATE_VERSION, Store, TrustedRecord, UncomparedRecord};
 use crate::{ClientError, ClientOptions, ProofError, StateLocation, VerifiedHeader};
 
 /// How soon a running client notices a conflict that another process has saved.
@@ -17,6 +18,8 @@ const CONFLICT_SCAN_INTERVAL: Duration = Duration::from_secs(1);
 const MIN_STORE_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_WRITE_RETRY_DELAY: Duration = Duration::from_millis(10);
 const MAX_WRITE_BACKOFF: Duration = Duration::from_secs(10);
+/// Bounds the requests of a survey. The highest records are kept.
+const MAX_UNCOMPARED_RECORDS: usize = 16;
 
 /// Follows a write that another writer interrupted. Without it, they can keep deleting each other's files (K2).
 #[derive(Clone, Copy)]
@@ -38,6 +41,8 @@ pub struct ChainState {
     write_backoff: Mutex<Option<WriteBackoff>>,
     /// For one load or save of the head.
     timeout: Duration,
+    /// Replaces the files of a client without a state directory.
+    uncompared_records: Mutex<BTreeMap<Height, UncomparedRecord>>,
     conflict: OnceLock<ClientError>,
     next_conflict_scan: Mutex<Instant>,
 }
@@ -53,6 +58,7 @@ impl ChainState {
             writer: Lease::default(),
             write_backoff: None.into(),
             timeout: ClientOptions::default().timeout,
+            uncompared_records: Mutex::default(),
             conflict: OnceLock::new(),
             next_conflict_scan: Instant::now().into(),
         };
@@ -146,6 +152,43 @@ impl ChainState {
         TrustedRecord { version: STATE_VERSION, transition: self.chain.lock().find_transition_value(trusted.height) }
     }
 
+    /// The former heads whose comparison is still due, by height (K3).
+    pub(crate) fn load_uncompared_records(&self) -> Result<BTreeMap<Height, UncomparedRecord>, ClientError> {
+        let mut records = self.uncompared_records.lock().clone();
+        if let Some(store) = &self.store {
+            for height in store.list_uncompared_heights()? {
+                // Removing the head file abandons its history (K7).
+                if store.read_summary()?.is_none() {
+                    store.remove_uncompared_record(height)?;
+                }
+                records.extend(store.read_uncompared_record(height)?.map(|record| (height, record)));
+            }
+        }
+        while records.len() > MAX_UNCOMPARED_RECORDS
+            && let Some((height, _)) = records.pop_first()
+        {
+            self.remove_uncompared_record(height)?;
+        }
+        Ok(records)
+    }
+
+    pub(crate) fn save_uncompared_record(&self, record: UncomparedRecord) -> Result<(), ClientError> {
+        if let Some(store) = &self.store {
+            return store.write_uncompared_record(&record);
+        }
+        self.uncompared_records.lock().insert(record.certified.header.height, record);
+        Ok(())
+    }
+
+    pub(crate) fn remove_uncompared_record(&self, height: Height) -> Result<(), ClientError> {
+        self.uncompared_records.lock().remove(&height);
+        self.store.as_ref().map_or(Ok(()), |store| store.remove_uncompared_record(height))
+    }
+
+    pub(crate) fn has_conflict_file(&self) -> bool {
+        self.store.as_ref().is_some_and(|store| matches!(store.find_conflict(), Ok(Some(_))))
+    }
+
     fn get_stored_height(&self) -> Height {
         self.stored.lock().map_or(0, |stored| stored.height)
     }
@@ -230,10 +273,15 @@ impl ChainState {
 
     fn export_files(&self, store: &Store, stored: Option<HeadSummary>) -> Result<bool, ClientError> {
         let (stored_height, stored_count) = stored.map_or((0, 0), |stored| (stored.height, stored.transition_count));
-        let (head, transitions, transition_count) = {
+        let (head, uncompared_head, transitions, transition_count) = {
             let chain = self.chain.lock();
             let epoch = chain.get_latest_epoch();
-            (chain.get_certified_head(), chain.list_transitions(stored_count, epoch), epoch)
+            (
+                chain.get_certified_head(),
+                chain.uncompared_head.clone(),
+                chain.list_transitions(stored_count, epoch),
+                epoch,
+            )
         };
         let Some(head) = head.filter(|head| head.header.height > stored_height) else { return Ok(true) };
         let (height, block_hash) = (head.header.height, head.certificate.value.block_hash);
@@ -241,6 +289,12 @@ impl ChainState {
         let (backoff, start) = (self.write_backoff.lock().filter(|backoff| backoff.stored == stored), Instant::now());
         if backoff.is_some_and(|backoff| start < backoff.end) {
             return Ok(false);
+        }
+        // The survey that compares it is still running or has failed, and this process may exit before the next one.
+        if let Some(former) = uncompared_head.filter(|former| former.header.height + 1 < height)
+            && store.read_uncompared_record(former.header.height)?.is_none()
+        {
+            store.write_uncompared_record(&UncomparedRecord::new(&former))?;
         }
         let is_written = store.replace_head(stored, &summary, &head, &transitions)?;
         if is_written {

@@ -1,6 +1,6 @@
 //! The files that carry a verified chain from one process to the next (`spec/client.md`).
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::{self, BufRead, BufReader, Write};
 use std::os::unix::fs::DirBuilderExt;
@@ -33,6 +33,21 @@ pub(crate) struct HeadSummary {
 pub(crate) struct TrustedRecord {
     pub version: u32,
     pub transition: Option<Value>,
+}
+
+/// A former head that no node has shown to be an ancestor of the later ones (K3).
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct UncomparedRecord {
+    pub version: u32,
+    pub certified: CertifiedHeader,
+    /// The nodes that have answered `history_unavailable` for its height.
+    pub pruned_urls: BTreeSet<String>,
+}
+
+impl UncomparedRecord {
+    pub fn new(certified: &CertifiedHeader) -> Self {
+        Self { version: STATE_VERSION, certified: certified.clone(), pruned_urls: BTreeSet::new() }
+    }
 }
 
 pub(crate) struct Store {
@@ -79,6 +94,10 @@ fn parse_summary(line: &str) -> io::Result<HeadSummary> {
 
 fn format_trusted_name(trusted: TrustedHeader) -> String {
     format!("trusted-{}-{}.json", trusted.height, trusted.block_hash)
+}
+
+fn format_uncompared_name(height: Height) -> String {
+    format!("uncompared-{height}.json")
 }
 
 impl Store {
@@ -193,6 +212,30 @@ impl Store {
 
     pub fn write_trusted_record(&self, trusted: TrustedHeader, record: &TrustedRecord) -> Result<(), ClientError> {
         self.write_durably(&format_trusted_name(trusted), record).map(drop)
+    }
+
+    pub fn list_uncompared_heights(&self) -> Result<BTreeSet<Height>, ClientError> {
+        let parse_height = |name: &str| name.strip_prefix("uncompared-")?.strip_suffix(".json")?.parse().ok();
+        self.access_file("", |directory| {
+            let entries = fs::read_dir(directory)?.collect::<io::Result<Vec<_>>>()?;
+            Ok(entries.iter().filter_map(|entry| parse_height(entry.file_name().to_str()?)).collect())
+        })
+    }
+
+    /// `None` if the record is missing, or is malformed, as after a power loss before its sync.
+    pub fn read_uncompared_record(&self, height: Height) -> Result<Option<UncomparedRecord>, ClientError> {
+        self.access_file(&format_uncompared_name(height), |path| match fs::read(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            result => Ok(serde_json::from_slice(&result?).ok()),
+        })
+    }
+
+    pub fn write_uncompared_record(&self, record: &UncomparedRecord) -> Result<(), ClientError> {
+        self.write_durably(&format_uncompared_name(record.certified.header.height), record).map(drop)
+    }
+
+    pub fn remove_uncompared_record(&self, height: Height) -> Result<(), ClientError> {
+        self.access_file(&format_uncompared_name(height), |path| check_existence(fs::remove_file(path)).map(drop))
     }
 
     /// The path of a conflict that any process has saved.

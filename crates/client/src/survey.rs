@@ -1,18 +1,19 @@
 //! What surrounds every call: the survey of the listed nodes, and the loading and saving of the head.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::TryFutureExt;
 use futures_util::future::try_join_all;
+use futures_util::{FutureExt, TryFutureExt};
 use parking_lot::Mutex;
 use qledger_schema::ErrorCode;
-use qledger_types::{Height, Membership, TrustedHeader};
+use qledger_types::{CertifiedHeader, Hash, Height, Membership, TrustedHeader};
 use tokio::time::Instant;
 
 use crate::failover::Fanout;
 use crate::headers::fetch_certified;
+use crate::store::UncomparedRecord;
 use crate::{Client, ClientError, ClientOptions, ProofError, RawClient, RequestKind};
 
 /// Bounds how long one node can hide a membership change or a conflict from a long-running client.
@@ -35,6 +36,26 @@ impl SurveyRecord {
 fn is_archive_outage(error: &ClientError) -> bool {
     matches!(error, ClientError::Api { detail, .. }
         if detail.code == ErrorCode::Overloaded && detail.message.contains("archive is unavailable"))
+}
+
+/// A node's answer to the request for an old block. Only `Served` confirms anything.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum BlockAnswer {
+    Served,
+    Pruned,
+    /// Its archive is unavailable.
+    Unavailable,
+}
+
+impl BlockAnswer {
+    /// Returns `error` unless it says that the node lacks the block.
+    fn from_error(error: ClientError) -> Result<Self, ClientError> {
+        match error.get_code() {
+            Some(ErrorCode::HistoryUnavailable) => Ok(Self::Pruned),
+            _ if is_archive_outage(&error) => Ok(Self::Unavailable),
+            _ => Err(error),
+        }
+    }
 }
 
 impl Client {
@@ -128,9 +149,12 @@ impl Client {
                 }
                 return Ok(has_surveyed);
             }
-            *last_survey = SurveyRecord::new();
         }
-        Box::pin(self.survey_nodes(is_local)).await.map(|()| true)
+        let Ok(_guard) = self.survey_lease.try_acquire(SURVEY_INTERVAL) else { return Ok(has_surveyed) };
+        // A survey that fails or is cancelled stays due.
+        Box::pin(self.survey_nodes(is_local)).await?;
+        *last_survey.lock() = SurveyRecord::new();
+        Ok(true)
     }
 
     /// Every call waits for the first survey, but a later one delays only the call that runs it. Returns whether this
@@ -138,15 +162,22 @@ impl Client {
     async fn wait_for_first_survey(&self, is_local: bool) -> Result<bool, ClientError> {
         let ClientOptions { timeout, stall_timeout, trusted_header, .. } = self.node_set.options;
         let run_survey = async {
-            if let Some(trusted) = trusted_header {
+            let is_in_outage = match trusted_header {
+                Some(trusted) => self.check_trusted_header(trusted).boxed().await? == BlockAnswer::Unavailable,
+                None => false,
+            };
+            Box::pin(self.survey_nodes(is_local)).await?;
+            // The record describes the nodes' branch only if every head since then was compared with a later one.
+            if let Some(trusted) = trusted_header.filter(|_| is_in_outage)
+                && self.state.load_uncompared_records()?.keys().any(|height| *height >= trusted.height)
+            {
                 Box::pin(self.fetch_trusted_header(trusted)).await?;
             }
-            Box::pin(self.survey_nodes(is_local)).await?;
             self.last_survey.get_or_init(|| SurveyRecord::new().into());
             Ok(true)
         };
         let get_cached = || self.last_survey.get().map(|_| false);
-        let survey = self.first_survey_lease.get_or_compute(timeout / 4, get_cached, run_survey);
+        let survey = self.survey_lease.get_or_compute(timeout / 4, get_cached, run_survey);
         // The margin lets a survey that started at once report its own error, or compare ancestors.
         let result = tokio::time::timeout(self.get_step_timeout() + stall_timeout * 2, survey).await;
         result.unwrap_or_else(|_| Err(ClientError::Timeout { timeout, last_error: "no header is verified yet".into() }))
@@ -164,8 +195,23 @@ impl Client {
 
     /// Verifies the latest header of each listed node, so that one honest node reveals every membership change.
     async fn survey_nodes(&self, is_local: bool) -> Result<(), ClientError> {
-        let (min_height, previous_height) = (self.get_verified_height(), self.state.get_head().height);
-        let uncompared_height = *self.state.chain.lock().uncompared_height.get_or_insert(previous_height);
+        let (min_height, mut records) = (self.get_verified_height(), self.state.load_uncompared_records()?);
+        let previous_heads = {
+            let mut chain = self.state.chain.lock();
+            let head = chain.get_certified_head();
+            chain.uncompared_head = chain.uncompared_head.take().or_else(|| head.clone());
+            [head, chain.uncompared_head.clone()]
+        };
+        let is_pruned = |record: &UncomparedRecord| {
+            self.node_set
+                .list_indexes(0)
+                .all(|index| record.pruned_urls.contains(self.node_set.get_node(index).get_url()))
+        };
+        records
+            .retain(|_, record| !is_pruned(record) && self.state.chain.lock().has_valid_certificate(&record.certified));
+        for head in previous_heads.iter().flatten() {
+            records.entry(head.header.height).or_insert_with(|| UncomparedRecord::new(head));
+        }
         let attempt = |node: RawClient| async move {
             let header = self.fetch_latest_header(&node.with_min_height(min_height).with_local_reads(is_local)).await?;
             Ok((header, Instant::now()))
@@ -184,9 +230,9 @@ impl Client {
         }));
         self.node_set.record_heights(heights.iter().copied());
         let tips = Vec::from_iter(heights.into_iter().map(|(index, height, _)| (index, height)));
-        self.compare_ancestors(&tips, [previous_height, uncompared_height]).await?;
+        self.compare_ancestors(&tips, records).boxed().await?;
         let mut chain = self.state.chain.lock();
-        (chain.committed_height, chain.uncompared_height) = (Height::MAX, None);
+        (chain.committed_height, chain.uncompared_head) = (Height::MAX, None);
         self.node_set.set_block_interval(chain.get_latest_membership().parameters.block_interval_ms);
         Ok(())
     }
@@ -196,87 +242,185 @@ impl Client {
         chain.list_epoch_ends().last().is_some_and(|(height, _)| height == chain.get_head().height)
     }
 
+    /// Returns the answer of one node if `is_sufficient` accepts it, and otherwise also those of all other listed nodes,
+    /// each with its URL.
+    async fn collect_block_answers<T, F: Future<Output = Result<T, ClientError>>>(
+        &self,
+        first_index: Option<usize>,
+        attempt: impl Fn(RawClient) -> F,
+        is_sufficient: impl Fn(&T) -> bool,
+    ) -> Result<BTreeMap<String, T>, ClientError> {
+        let attempt = |node: RawClient| {
+            let url = node.get_url().to_owned();
+            attempt(node).map_ok(|answer| (url, answer))
+        };
+        let (url, answer) = match first_index {
+            Some(first_index) => {
+                let attempt = |index| attempt(self.node_set.get_node(index).clone());
+                self.node_set.run_hedged_from(first_index, RequestKind::Read, attempt).await?
+            }
+            None => self.node_set.run_hedged(RequestKind::Read, &attempt).await?,
+        };
+        let is_complete = is_sufficient(&answer) || self.node_set.count_nodes() == 1;
+        let mut answers = BTreeMap::from([(url, answer)]);
+        if !is_complete {
+            let later_answers = self.node_set.collect_answers(RequestKind::Read, Fanout::Survey, attempt).await?;
+            answers.extend(later_answers.into_iter().map(|(_, answer)| answer));
+        }
+        Ok(answers)
+    }
+
     /// Detects a fork whose tips have different heights: a node with the highest tip or its parent must serve the blocks
-    /// at the lower heights. `tips` has the node index and height of each answer, in the order of arrival.
+    /// at the lower heights. `tips` has the node index and height of each answer, in the order of arrival. Those of
+    /// `records` that no such node serves are saved for later surveys.
     async fn compare_ancestors(
         &self,
         tips: &[(usize, Height)],
-        previous_heights: [Height; 2],
+        records: BTreeMap<Height, UncomparedRecord>,
     ) -> Result<(), ClientError> {
         let &(first_index, highest) = tips.iter().rev().max_by_key(|(_, height)| *height).expect("one node answered");
         let first_height = self.state.chain.lock().get_first_trusted_height().max(1);
         // The header at this height was already compared with its child.
         let parent_height = highest.saturating_sub(1);
-        let heights = tips.iter().map(|(_, height)| *height).chain(previous_heights);
-        let heights = BTreeSet::from_iter(heights.filter(|height| (first_height..parent_height).contains(height)));
+        let heights = tips.iter().map(|(_, height)| *height).chain(records.keys().copied());
+        let heights = &BTreeSet::from_iter(heights.filter(|height| (first_height..parent_height).contains(height)));
         if heights.is_empty() {
             return Ok(());
         }
-        let outages = Mutex::new(BTreeSet::new());
-        // Returns whether every node in `tips` has reported an archive outage for `height`.
-        let record_outage = &|index: usize, height: Height| {
-            let mut outages = outages.lock();
-            outages.insert((index, height));
-            tips.iter().all(|(tip_index, _)| outages.contains(&(*tip_index, height)))
-        };
-        let compare_header = &|index: usize, height: Height| async move {
-            let node = self.node_set.get_node(index);
-            match fetch_certified(node, height).await {
-                Err(error) if error.get_code() == Some(ErrorCode::HistoryUnavailable) => Ok(()),
-                Err(error) if is_archive_outage(&error) && record_outage(index, height) => Ok(()),
-                result => self.verify_header(node, &result?).await.map(drop),
-            }
-        };
-        let attempt = |index: usize| {
-            let has_parent = tips.iter().any(|(tip_index, height)| *tip_index == index && *height >= parent_height);
+        let records = &records;
+        let attempt = |node: RawClient| async move {
+            let has_parent = tips.iter().any(|(index, height)| {
+                self.node_set.get_node(*index).get_url() == node.get_url() && *height >= parent_height
+            });
+            let compare_header = |height: Height| {
+                let known = records.get(&height).map(|record| &record.certified);
+                self.compare_header(&node, height, known).map_ok(move |answer| (height, answer))
+            };
             let heights = heights.iter().copied().chain((!has_parent).then_some(parent_height));
-            try_join_all(Vec::from_iter(heights.map(|height| compare_header(index, height))))
+            let mut answers = BTreeMap::from_iter(try_join_all(Vec::from_iter(heights.map(compare_header))).await?);
+            if answers.remove(&parent_height).is_some_and(|answer| answer != BlockAnswer::Served) {
+                answers.retain(|_, answer| *answer != BlockAnswer::Served);
+            }
+            Ok(answers)
         };
-        self.node_set.run_hedged_from(first_index, RequestKind::Read, attempt).await.map(drop)
+        let is_served = |answers: &BTreeMap<Height, BlockAnswer>, height: &Height| {
+            answers.get(height) == Some(&BlockAnswer::Served)
+        };
+        let is_sufficient = |answers: &_| heights.iter().all(|height| is_served(answers, height));
+        let answers_by_url = self.collect_block_answers(Some(first_index), attempt, is_sufficient).await?;
+        for (height, record) in records.iter().filter(|(height, _)| heights.contains(height)) {
+            if answers_by_url.values().any(|answers| is_served(answers, height)) {
+                self.state.remove_uncompared_record(*height)?;
+                continue;
+            }
+            let pruned = answers_by_url.iter().filter(|(_, answers)| answers.get(height) == Some(&BlockAnswer::Pruned));
+            let mut record = record.clone();
+            record.pruned_urls.extend(pruned.map(|(url, _)| url.clone()));
+            self.state.save_uncompared_record(record)?;
+        }
+        Ok(())
+    }
+
+    /// Compares the node's block with the cached headers, and with `known`, a former head of that height.
+    async fn compare_header(
+        &self,
+        node: &RawClient,
+        height: Height,
+        known: Option<&CertifiedHeader>,
+    ) -> Result<BlockAnswer, ClientError> {
+        let certified = match fetch_certified(node, height).await {
+            Ok(certified) => certified,
+            Err(error) => return BlockAnswer::from_error(error),
+        };
+        self.verify_header(node, &certified).await?;
+        if let Some(known) = known.filter(|known| known.certificate.value != certified.certificate.value) {
+            let error = self.reject_proof(node, ProofError::from_conflict(known, &certified));
+            // The conflict's file replaces the record, so that removing that file resolves the conflict (K7).
+            if self.state.has_conflict_file() {
+                let _ = self.state.remove_uncompared_record(height);
+            }
+            return Err(error);
+        }
+        Ok(BlockAnswer::Served)
+    }
+
+    /// Verifies `trusted`, or else returns why no node serves its block, which needs the record of an earlier check (K6).
+    async fn check_trusted_header(&self, trusted: TrustedHeader) -> Result<BlockAnswer, ClientError> {
+        if trusted.height == 0 || !self.state.has_trusted_header(trusted) {
+            return self.fetch_trusted_header(trusted).await.map(|()| BlockAnswer::Served);
+        }
+        let contradiction = &Mutex::new(None);
+        let attempt = |node: RawClient| async move {
+            let certified = match fetch_certified(&node, trusted.height).await {
+                Ok(certified) => certified,
+                Err(error) => return BlockAnswer::from_error(error),
+            };
+            if let Err(error) = check_trusted_hash(&node, trusted, certified.header.compute_hash())
+                && self.state.chain.lock().has_valid_certificate(&certified)
+            {
+                *contradiction.lock() = Some(error);
+            }
+            self.verify_trusted_block(&node, trusted, &certified).await.map(|()| BlockAnswer::Served)
+        };
+        let answers = self.collect_block_answers(None, attempt, |answer| *answer == BlockAnswer::Served).await?;
+        let count_answers = |expected| answers.values().filter(|answer| **answer == expected).count();
+        if count_answers(BlockAnswer::Served) > 0 {
+            return Ok(BlockAnswer::Served);
+        }
+        // By majority, so that one node's answer neither waives the condition of an outage nor imposes it.
+        let is_pruned = count_answers(BlockAnswer::Pruned) >= count_answers(BlockAnswer::Unavailable);
+        contradiction
+            .lock()
+            .take()
+            .map_or(Ok(if is_pruned { BlockAnswer::Pruned } else { BlockAnswer::Unavailable }), Err)
     }
 
     /// Learns the memberships up to `trusted` from a node that has this block.
     async fn fetch_trusted_header(&self, trusted: TrustedHeader) -> Result<(), ClientError> {
-        let check_hash = |node: &RawClient, actual| {
-            let message =
-                || format!("{} has block hash {actual}, expected the trusted header {trusted}", node.get_url());
-            if actual == trusted.block_hash { Ok(()) } else { Err(ClientError::Config(message())) }
-        };
         let attempt = |node: RawClient| async move {
             if trusted.height == 0 {
-                return check_hash(&node, self.get_chain_id());
+                return check_trusted_hash(&node, trusted, self.get_chain_id());
             }
-            let certified = match fetch_certified(&node, trusted.height).await {
+            match fetch_certified(&node, trusted.height).await {
                 Err(ClientError::Api { url, mut detail }) if detail.code == ErrorCode::HistoryUnavailable => {
                     detail.message += "; the trusted header names that block, so give a more recent one";
-                    return if self.state.has_trusted_header(trusted) {
-                        Ok(())
-                    } else {
-                        Err(ClientError::Api { url, detail })
-                    };
+                    Err(ClientError::Api { url, detail })
                 }
-                result => result?,
-            };
-            check_hash(&node, certified.header.compute_hash())?;
-            let is_retired = trusted.height < self.state.chain.lock().get_first_trusted_height();
-            if is_retired && self.state.has_trusted_header(trusted) {
-                return Ok(());
+                result => self.verify_trusted_block(&node, trusted, &result?).await,
             }
-            self.verify_trusted(&node, &certified).await?;
-            // The hash of an epoch's last block commits neither to its voters nor to its result. Its child does.
-            if self.state.chain.lock().list_epoch_ends().any(|(height, _)| height == trusted.height) {
-                let child = fetch_certified(&node, trusted.height + 1).await?;
-                self.verify_trusted(&node, &child).await?;
-                let parent = (child.header.parent_hash, child.header.parent_result);
-                if parent != (trusted.block_hash, certified.certificate.value.result) {
-                    return Err(self.reject_proof(&node, ProofError::from_conflict(&certified, &child)));
-                }
-            }
-            self.state.save_trusted_header(trusted)
         };
         self.node_set.run_hedged(RequestKind::Read, attempt).await?;
         let mut chain = self.state.chain.lock();
         chain.committed_height = chain.committed_height.max(trusted.height);
         Ok(())
     }
+
+    async fn verify_trusted_block(
+        &self,
+        node: &RawClient,
+        trusted: TrustedHeader,
+        certified: &CertifiedHeader,
+    ) -> Result<(), ClientError> {
+        check_trusted_hash(node, trusted, certified.header.compute_hash())?;
+        let is_retired = trusted.height < self.state.chain.lock().get_first_trusted_height();
+        if is_retired && self.state.has_trusted_header(trusted) {
+            return Ok(());
+        }
+        self.verify_trusted(node, certified).await?;
+        // The hash of an epoch's last block commits neither to its voters nor to its result. Its child does.
+        if self.state.chain.lock().list_epoch_ends().any(|(height, _)| height == trusted.height) {
+            let child = fetch_certified(node, trusted.height + 1).await?;
+            self.verify_trusted(node, &child).await?;
+            let parent = (child.header.parent_hash, child.header.parent_result);
+            if parent != (trusted.block_hash, certified.certificate.value.result) {
+                return Err(self.reject_proof(node, ProofError::from_conflict(certified, &child)));
+            }
+        }
+        self.state.save_trusted_header(trusted)
+    }
+}
+
+fn check_trusted_hash(node: &RawClient, trusted: TrustedHeader, actual: Hash) -> Result<(), ClientError> {
+    let message = || format!("{} has block hash {actual}, expected the trusted header {trusted}", node.get_url());
+    if actual == trusted.block_hash { Ok(()) } else { Err(ClientError::Config(message())) }
 }

@@ -67,6 +67,8 @@ class VerifiedChain:
         self.head = self.genesis_header = VerifiedHeader(0, self.chain_id, genesis.time_ms, state_root, bytes(32))
         # No answer relies on a header above this height, so a transition discards such a header without a conflict.
         self.committed_height: float = 0
+        # The head before the first of the surveys that have not succeeded. It is not yet compared with later heads.
+        self.uncompared_head: CertifiedHeader | None = None
         self._genesis_membership = genesis.build_membership()
         # Entry `e` ends epoch `e`.
         self._transitions: list[Transition] = []
@@ -162,6 +164,14 @@ class VerifiedChain:
         self._check_epoch(header)
         self._verify_finality(header, certificate)
         return VerifiedHeader.from_certified(CertifiedHeader(header, certificate))
+
+    def has_valid_certificate(self, certified: CertifiedHeader) -> bool:
+        """Whether a known membership has certified this header, in any branch."""
+        try:
+            self.verify_header(certified.header, certified.certificate)
+        except VerificationError:
+            return False
+        return True
 
     def append_transition(self, transition: Transition) -> None:
         """A transition into a known epoch is compared with the known one."""

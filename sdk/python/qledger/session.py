@@ -6,17 +6,19 @@ import threading
 import time
 from collections.abc import Callable
 from dataclasses import replace
+from enum import Enum, auto
 from functools import partial
 from typing import TypeVar
 
-from .chain import VerifiedHeader
+from .chain import VerifiedHeader, check_same_block
 from .coalescing import Scheduler
 from .deadlines import CALL_DEADLINE, compute_step_deadline, compute_step_end, run_with_deadline
 from .errors import ApiError, ConflictError, UnavailableError, WrongChainError
 from .headers import HeaderReader, fetch_certified
 from .hedging import MAX_FANOUT, READ, Call, RequestKind
 from .nodes import STALL_TIMEOUT_S
-from .state import ChainState
+from .schema import CertifiedHeader
+from .state import STATE_VERSION, ChainState, UncomparedRecord
 from .transport import Node
 
 # Bounds how long one node can hide a membership change or a conflict from a long-running client.
@@ -37,9 +39,39 @@ def record_arrival(arrival_times: dict[str, float], attempt: Callable[[Node], T]
     return answer
 
 
+def compute_step_timeout(call_deadline: float) -> float:
+    return compute_step_end(call_deadline) - time.monotonic()
+
+
 def is_archive_outage(error: ApiError) -> bool:
     """Only the message distinguishes this lasting cause of `overloaded` from the transient ones."""
     return error.code == "overloaded" and "archive is unavailable" in error.message
+
+
+class BlockAnswer(Enum):
+    """A node's answer to the request for an old block. Only SERVED confirms anything."""
+
+    SERVED = auto()
+    PRUNED = auto()
+    # Its archive is unavailable.
+    UNAVAILABLE = auto()
+
+
+def fetch_old_block(node: Node, height: int) -> CertifiedHeader | BlockAnswer:
+    """Return the unverified block, or why the node lacks it."""
+    try:
+        return fetch_certified(node, height)
+    except ApiError as error:
+        if error.code == "history_unavailable":
+            return BlockAnswer.PRUNED
+        if is_archive_outage(error):
+            return BlockAnswer.UNAVAILABLE
+        raise
+
+
+def check_trusted_hash(node: Node, height: int, block_hash: bytes, actual: bytes) -> None:
+    if actual != block_hash:
+        raise WrongChainError(f"{node.url} has block {height}:{actual.hex()}, expected {block_hash.hex()}")
 
 
 class Session:
@@ -50,8 +82,6 @@ class Session:
         self.timeout_s, self._min_height = timeout_s, min_height
         self._trusted_header = None if trusted_header is None else parse_trusted_header(trusted_header)
         self._survey_time: float | None = None
-        # The head before the first of the surveys that have not succeeded. It is not yet compared with later heads.
-        self._uncompared_height = 0
         scheduler = Scheduler(self.nodes.workers)
         self.run_steps, self.run_from_caller = scheduler.run_steps, scheduler.run_from_caller
         # Only its owner can release an RLock, so a call can try that wherever it was interrupted.
@@ -140,9 +170,13 @@ class Session:
                 raise UnavailableError(f"no node gave a verified header within {self.timeout_s} s")
             if not is_locked or self.has_recent_survey():
                 return False
-            if self._survey_time is None and self._trusted_header:
-                self._fetch_trusted_header(*self._trusted_header, deadline)
+            trusted = self._trusted_header if self._survey_time is None else None
+            answer = self._check_trusted_header(*trusted, deadline) if trusted else None
             self._survey_nodes(is_local, deadline)
+            # The record describes the nodes' branch only if every head since then was compared with a later one.
+            is_in_outage = answer == BlockAnswer.UNAVAILABLE
+            if trusted and is_in_outage and max(self.state.load_uncompared_records(), default=0) >= trusted[0]:
+                self._fetch_trusted_header(*trusted, deadline)
             self._survey_time = time.monotonic()
             return True
         finally:
@@ -153,14 +187,21 @@ class Session:
 
     def _survey_nodes(self, is_local: bool, deadline: float) -> None:
         """Verify the latest header of each listed node, so that one honest node reveals every membership change."""
-        previous_height, arrival_times = self.chain.head.height, dict[str, float]()
-        self._uncompared_height = self._uncompared_height or previous_height
+        (previous_head, _), arrival_times = self.chain.get_snapshot(), dict[str, float]()
+        self.chain.uncompared_head = self.chain.uncompared_head or previous_head
+        records = {
+            height: record
+            for height, record in self.state.load_uncompared_records().items()
+            if not record.pruned_urls.issuperset(self.nodes.urls) and self.chain.has_valid_certificate(record.certified)
+        }
+        for former in filter(None, (previous_head, self.chain.uncompared_head)):
+            records.setdefault(former.header.height, UncomparedRecord(STATE_VERSION, former, set()))
 
         def fetch_tip(node: Node) -> VerifiedHeader:
             return record_arrival(arrival_times, self.headers.fetch_latest_header, replace(node, is_local=is_local))
 
         try:
-            tips = self._collect_answers(READ, MAX_FANOUT, fetch_tip, deadline - time.monotonic(), is_survey=True)
+            tips = self._collect_answers(READ, MAX_FANOUT, fetch_tip, compute_step_timeout(deadline), is_survey=True)
         except UnavailableError:
             # The next process continues after the last verified transition (K3).
             head, _ = self.chain.get_snapshot()
@@ -173,66 +214,127 @@ class Session:
         # A probe measures the round trip alone, without the verification of a header.
         for url in heights if len(heights) > 1 else ():
             self.nodes.start_probe(url)
-        self._compare_ancestors(heights, {previous_height, self._uncompared_height}, compute_step_end(deadline))
-        self.chain.committed_height, self._uncompared_height = math.inf, 0
+        self._compare_ancestors(heights, records, deadline)
+        self.chain.committed_height, self.chain.uncompared_head = math.inf, None
 
-    def _compare_ancestors(self, tip_heights: dict[str, int], previous_heights: set[int], deadline: float) -> None:
+    def _collect_block_answers(
+        self, first_url: str | None, attempt: Callable[[Node], T], is_sufficient: Callable[[T], bool], deadline: float
+    ) -> dict[str, T]:
+        """Return the answer of one node if `is_sufficient` accepts it, and otherwise also those of all others."""
+        answers = self._collect_answers(READ, 1, attempt, compute_step_timeout(deadline), first_url)
+        if len(self.nodes.urls) == 1 or any(map(is_sufficient, answers.values())):
+            return answers
+        return answers | self._collect_answers(
+            READ, MAX_FANOUT, attempt, compute_step_timeout(deadline), is_survey=True
+        )
+
+    def _compare_ancestors(
+        self, tip_heights: dict[str, int], records: dict[int, UncomparedRecord], deadline: float
+    ) -> None:
         """Detect a fork whose tips have different heights.
 
-        A node with the highest tip or its parent must serve the blocks at the lower heights.
+        A node with the highest tip or its parent must serve the blocks at the lower heights. Those of `records` that no
+        such node serves are saved for later surveys.
         """
         first_url = max(tip_heights, key=tip_heights.__getitem__)
         # The header at `parent_height` was already compared with its child.
         first_height, parent_height = max(1, self.chain.get_first_trusted_height()), tip_heights[first_url] - 1
-        heights = [item for item in {*previous_heights, *tip_heights.values()} if first_height <= item < parent_height]
-        outages: set[tuple[str, int]] = set()
+        heights = sorted(item for item in {*records, *tip_heights.values()} if first_height <= item < parent_height)
+        if not heights:
+            return
 
-        def compare_header(node: Node, height: int) -> None:
-            try:
-                certified = fetch_certified(node, height)
-            except ApiError as error:
-                if error.code == "history_unavailable":
-                    return
-                if is_archive_outage(error):
-                    outages.add((node.url, height))
-                    if all((url, height) in outages for url in tip_heights):
-                        return
-                raise
-            with self.state.guard_conflicts():
-                self.headers.verify_header(node, certified)
-
-        def compare_headers(node: Node) -> None:
+        def compare_headers(node: Node) -> dict[int, BlockAnswer]:
             node_heights = heights if tip_heights.get(node.url, 0) >= parent_height else [*heights, parent_height]
-            self.nodes.workers.map_concurrently(partial(compare_header, node.replace_min_height(0)), node_heights)
+            compare_header = partial(self._compare_header, node.replace_min_height(0), records)
+            results = self.nodes.workers.map_concurrently(compare_header, node_heights)
+            answers = dict(zip(node_heights, results, strict=True))
+            has_parent = answers.pop(parent_height, BlockAnswer.SERVED) == BlockAnswer.SERVED
+            return {height: answer for height, answer in answers.items() if has_parent or answer != BlockAnswer.SERVED}
 
-        if heights:
-            self._collect_answers(READ, 1, compare_headers, deadline - time.monotonic(), first_url)
+        def is_sufficient(answers: dict[int, BlockAnswer]) -> bool:
+            return all(answers.get(height) == BlockAnswer.SERVED for height in heights)
+
+        answers_by_url = self._collect_block_answers(first_url, compare_headers, is_sufficient, deadline)
+        for height in records.keys() & heights:
+            answers = {url: node_answers.get(height) for url, node_answers in answers_by_url.items()}
+            if BlockAnswer.SERVED in answers.values():
+                self.state.remove_uncompared_record(height)
+            else:
+                records[height].pruned_urls.update(url for url in answers if answers[url] == BlockAnswer.PRUNED)
+                self.state.save_uncompared_record(records[height])
+
+    def _compare_header(self, node: Node, records: dict[int, UncomparedRecord], height: int) -> BlockAnswer:
+        """Compare the node's block with the cached headers, and with the former head of that height in `records`."""
+        if isinstance(certified := fetch_old_block(node, height), BlockAnswer):
+            return certified
+        with self.state.guard_conflicts():
+            self.headers.verify_header(node, certified)
+        if height in records:
+            try:
+                with self.state.guard_conflicts():
+                    check_same_block(records[height].certified, certified)
+            except ConflictError as error:
+                # The conflict's file replaces the record, so that removing that file resolves the conflict (K7).
+                if error.path and records[height].certified in error.certified_headers:
+                    self.state.remove_uncompared_record(height)
+                raise
+        return BlockAnswer.SERVED
+
+    def _check_trusted_header(self, height: int, block_hash: bytes, deadline: float) -> BlockAnswer:
+        """Verify the trusted header, or return why no node serves it, which needs the record of an earlier check."""
+        if height == 0 or not self.state.has_trusted_header(height, block_hash):
+            self._fetch_trusted_header(height, block_hash, deadline)
+            return BlockAnswer.SERVED
+        contradictions: list[WrongChainError] = []
+
+        def fetch_block(node: Node) -> BlockAnswer:
+            if isinstance(certified := fetch_old_block(node, height), BlockAnswer):
+                return certified
+            try:
+                self._verify_trusted_block(node, block_hash, certified)
+            except WrongChainError as error:
+                if self.chain.has_valid_certificate(certified):
+                    contradictions.append(error)
+                raise
+            return BlockAnswer.SERVED
+
+        answers_by_url = self._collect_block_answers(
+            None, fetch_block, lambda item: item == BlockAnswer.SERVED, deadline
+        )
+        if BlockAnswer.SERVED in (answers := list(answers_by_url.values())):
+            return BlockAnswer.SERVED
+        if contradictions:
+            raise contradictions[0]
+        # By majority, so that one node's answer neither waives the condition of an outage nor imposes it.
+        return max(BlockAnswer.PRUNED, BlockAnswer.UNAVAILABLE, key=answers.count)
 
     def _fetch_trusted_header(self, height: int, block_hash: bytes, deadline: float) -> None:
         """Learn the memberships up to the trusted header from a node that has this block."""
 
         def fetch_block(node: Node) -> None:
+            if height == 0:
+                return check_trusted_hash(node, height, block_hash, self.chain.chain_id)
             try:
-                certified = fetch_certified(node, height) if height else None
+                certified = fetch_certified(node, height)
             except ApiError as error:
                 if error.code != "history_unavailable":
                     raise
-                if self.state.has_trusted_header(height, block_hash):
-                    return
                 message = f"{error.message}; trusted_header names that block, so give a more recent one"
                 raise ApiError(error.http_status, error.code, message) from error
-            if (actual := certified.header.compute_hash() if certified else self.chain.chain_id) != block_hash:
-                raise WrongChainError(f"{node.url} has block {height}:{actual.hex()}, expected {block_hash.hex()}")
-            is_retired = height < self.chain.get_first_trusted_height()
-            if not certified or (is_retired and self.state.has_trusted_header(height, block_hash)):
-                return
-            self.headers.verify_trusted(node, certified)
-            # The hash of an epoch's last block commits neither to its voters nor to its result. Its child does.
-            if self.chain.is_epoch_end(certified.header):
-                self.headers.verify_trusted(node, child := fetch_certified(node, height + 1))
-                if VerifiedHeader.from_certified(child).parent_value != VerifiedHeader.from_certified(certified).value:
-                    raise ConflictError(certified, child)
-            self.state.save_trusted_header(height, block_hash)
+            self._verify_trusted_block(node, block_hash, certified)
 
-        self._collect_answers(READ, 1, fetch_block, deadline - time.monotonic())
+        self._collect_answers(READ, 1, fetch_block, compute_step_timeout(deadline))
         self.chain.committed_height = max(self.chain.committed_height, height)
+
+    def _verify_trusted_block(self, node: Node, block_hash: bytes, certified: CertifiedHeader) -> None:
+        height = certified.header.height
+        check_trusted_hash(node, height, block_hash, certified.header.compute_hash())
+        if height < self.chain.get_first_trusted_height() and self.state.has_trusted_header(height, block_hash):
+            return
+        self.headers.verify_trusted(node, certified)
+        # The hash of an epoch's last block commits neither to its voters nor to its result. Its child does.
+        if self.chain.is_epoch_end(certified.header):
+            self.headers.verify_trusted(node, child := fetch_certified(node, height + 1))
+            if VerifiedHeader.from_certified(child).parent_value != VerifiedHeader.from_certified(certified).value:
+                raise ConflictError(certified, child)
+        self.state.save_trusted_header(height, block_hash)

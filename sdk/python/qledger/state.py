@@ -2,6 +2,7 @@
 
 import os
 import random
+import re
 import threading
 import time
 from collections.abc import Iterator
@@ -22,6 +23,8 @@ MAX_SUMMARY_SIZE = 1024
 CONFLICT_SCAN_INTERVAL_S = 1.0
 MAX_WRITE_RETRY_DELAY_S = 0.01
 MAX_WRITE_BACKOFF_S = 10.0
+# Bounds the requests of a survey. The highest records are kept.
+MAX_UNCOMPARED_RECORDS = 16
 
 
 class Versioned(msgspec.Struct):
@@ -44,6 +47,14 @@ class TrustedRecord(Versioned):
     """Shows that a trusted header was verified in the history whose last transition up to it has this value (K6)."""
 
     transition: Value | None
+
+
+class UncomparedRecord(Versioned):
+    """A former head that no node has shown to be an ancestor of the later ones (K3)."""
+
+    certified: CertifiedHeader
+    # The nodes that have answered `history_unavailable` for its height.
+    pruned_urls: set[str]
 
 
 NO_HEAD = HeadSummary(STATE_VERSION, 0, "", 0)
@@ -161,6 +172,37 @@ class ChainState:
             with self._convert_errors():
                 replace_file(self._get_trusted_path(height, block_hash), data)
 
+    def load_uncompared_records(self) -> dict[int, UncomparedRecord]:
+        """Return the former heads whose comparison is still due, by height (K3)."""
+        records: dict[int, UncomparedRecord] = {}
+        with self._convert_errors():
+            matches = (re.fullmatch(r"uncompared-([0-9]+)\.json", name) for name in os.listdir(self.directory))
+            for height in sorted((int(match[1]) for match in matches if match), reverse=True):
+                # Removing the head file abandons its history (K7).
+                if len(records) == MAX_UNCOMPARED_RECORDS or self._read_summary() == NO_HEAD:
+                    self.remove_uncompared_record(height)
+                elif record := self._read_uncompared_record(height):
+                    records[height] = record
+        return records
+
+    def save_uncompared_record(self, record: UncomparedRecord) -> None:
+        with self._convert_errors():
+            replace_file(self._get_uncompared_path(record.certified.header.height), msgspec.json.encode(record))
+
+    def remove_uncompared_record(self, height: int) -> None:
+        """Ignore errors, because a remaining record only repeats its comparison."""
+        with suppress(OSError):
+            self._get_uncompared_path(height).unlink()
+
+    def _read_uncompared_record(self, height: int) -> UncomparedRecord | None:
+        """Return None if the record is missing or malformed."""
+        with suppress(FileNotFoundError, VerificationError):
+            return decode_json(self._get_uncompared_path(height).read_bytes(), UncomparedRecord)
+        return None
+
+    def _get_uncompared_path(self, height: int) -> Path:
+        return self.directory / f"uncompared-{height}.json"
+
     def _get_trusted_path(self, height: int, block_hash: bytes) -> Path:
         return self.directory / f"trusted-{height}-{block_hash.hex()}.json"
 
@@ -220,6 +262,11 @@ class ChainState:
         backoff = self._backoff if self._backoff.stored == self._stored else WriteBackoff(self._stored)
         if (start_time := time.monotonic()) < backoff.end_time:
             return False
+        # The survey that compares it is still running or has failed, and this process may exit before the next one.
+        former = self._chain.uncompared_head
+        is_skipped = former and former.header.height + 1 < head.header.height
+        if former and is_skipped and not self._read_uncompared_record(former.header.height):
+            self.save_uncompared_record(UncomparedRecord(STATE_VERSION, former, set()))
         files = {
             f"transition-{transition.membership.epoch}.json": msgspec.json.encode(transition)
             for transition in transitions[self._stored.transition_count :]

@@ -1,13 +1,20 @@
 //! The header that a client stores for later and concurrent clients.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use axum::extract::Request;
+use axum::http::StatusCode;
+use axum::middleware::Next;
+use axum::response::IntoResponse;
 use qledger_client::{Client, ClientError, ClientOptions, RawClient, StateLocation};
 use qledger_types::{CertifiedHeader, Genesis};
 use tempfile::TempDir;
 
 use crate::client::{SHORT_TIMEOUT, finalize_epoch_end};
 use crate::fixture::*;
+use crate::lying_node::{build_proxy, serve_router};
 
 pub fn open_client(
     node: &TestNode,
@@ -123,4 +130,55 @@ async fn bug_511_only_the_lock_of_an_earlier_release_fails_a_call() {
     node.finalize_empty_blocks(1).await;
     let error = client.get_account(1).await.unwrap_err();
     assert!(error.to_string().contains("another process holds `lock`"), "{error}");
+}
+
+/// Forwards to `upstream`, except that requests whose path starts with `prefix` fail while the returned flag is set.
+async fn start_failing_proxy(upstream: &RawClient, prefix: &'static str) -> (RawClient, Arc<AtomicBool>) {
+    let is_failing = Arc::new(AtomicBool::new(false));
+    let flag = Arc::clone(&is_failing);
+    let fail_request = axum::middleware::from_fn(move |request: Request, next: Next| {
+        let is_refused = flag.load(Ordering::SeqCst) && request.uri().path().starts_with(prefix);
+        async move { if is_refused { StatusCode::BAD_GATEWAY.into_response() } else { next.run(request).await } }
+    });
+    (serve_router(build_proxy(upstream, |_, _| {}).layer(fail_request)).await, is_failing)
+}
+
+/// A client has verified block 2. Then its survey is due and fails, because its only reachable node is on another branch
+/// and refuses that block. Returns the client, that branch, its API and the flag of the refusal.
+async fn fail_later_survey(directory: &TempDir) -> (Client, Arc<TestNode>, RawClient, Arc<AtomicBool>) {
+    let (node, forked) = (TestNode::new(), TestNode::new());
+    node.finalize_block(&[node.sign_transfer(1, 2, 5)], Vec::new()).await;
+    node.finalize_empty_blocks(1).await;
+    let forked_api = forked.serve_api().await;
+    let (first_proxy, is_first_down) = start_failing_proxy(&node.serve_api().await, "/").await;
+    let (second_proxy, is_block_refused) = start_failing_proxy(&forked_api, "/v1/blocks/2").await;
+    let client = open_client(&node, &[&first_proxy, &second_proxy], directory, Duration::from_secs(5)).unwrap();
+    assert_eq!(client.get_account(1).await.unwrap().height, 2);
+    is_first_down.store(true, Ordering::SeqCst);
+    is_block_refused.store(true, Ordering::SeqCst);
+    forked.finalize_empty_blocks(6).await;
+    tokio::time::sleep(Duration::from_secs(10)).await;
+    assert!(matches!(client.get_account(1).await, Err(ClientError::Timeout { .. })));
+    (client, forked, forked_api, is_block_refused)
+}
+
+#[tokio::test]
+async fn test_bug_1129_failed_survey_is_repeated_by_the_next_call() {
+    let directory = TempDir::new().unwrap();
+    let (client, _forked, _, is_block_refused) = fail_later_survey(&directory).await;
+    is_block_refused.store(false, Ordering::SeqCst);
+    let result = client.get_account(1).await;
+    assert!(matches!(result, Err(ClientError::Conflict(_))), "{result:?}");
+}
+
+#[tokio::test]
+async fn test_bug_1129_head_that_is_stored_after_a_failed_survey_hides_no_fork() {
+    let directory = TempDir::new().unwrap();
+    let (client, forked, forked_api, _) = fail_later_survey(&directory).await;
+    // One call runs the survey. The other does not wait for it, and stores the later head.
+    let _ = tokio::join!(client.get_account(1), client.get_account(1));
+    let later_client = open_client(&forked, &[&forked_api], &directory, LONG_WAIT).unwrap();
+    assert_eq!(later_client.get_verified_height(), 6);
+    let result = later_client.get_account(1).await;
+    assert!(matches!(result, Err(ClientError::Conflict(_))), "{result:?}");
 }
