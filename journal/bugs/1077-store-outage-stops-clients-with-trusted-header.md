@@ -12,10 +12,13 @@ Skipping the request whenever a record exists also passed it, and has the same d
 **Fix.** The record shows that the stored head descends from the trusted header, and since [bug 1108](1108-one-pruned-node-hides-fork.md) the client knows whether it has compared each later head.
 If no listed node serves or contradicts the block, both libraries accept the record after the survey, unless a head from that height on is uncompared (K6).
 
+**Limit.** An earlier release that shares the state directory can replace a head without a comparison or a record.
+
 **Cost** (counted). In an outage, one more request to each listed node.
 
-**Tests.** `test_bug_1077_*` in `testing/regressions`. The case of an idle client is expected to fail.
+**Tests.** `test_bug_1077_*` in `testing/regressions` and `test_sdk_state.py`. The case of an idle client is expected to fail.
 
 ## Open
 
 A client without a record, or whose stored head no node serves either, still fails. The nodes then give the same answers as in bug 1100, where they are on another branch, so accepting them would restore that bug.
+So does a trusted header of a retired epoch, whose heads no survey compares.

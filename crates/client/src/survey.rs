@@ -167,9 +167,8 @@ impl Client {
                 None => false,
             };
             Box::pin(self.survey_nodes(is_local)).await?;
-            // The record describes the nodes' branch only if every head since then was compared with a later one.
             if let Some(trusted) = trusted_header.filter(|_| is_in_outage)
-                && self.state.load_uncompared_records()?.keys().any(|height| *height >= trusted.height)
+                && !self.is_compared_since(trusted.height)?
             {
                 Box::pin(self.fetch_trusted_header(trusted)).await?;
             }
@@ -235,6 +234,12 @@ impl Client {
         (chain.committed_height, chain.uncompared_head) = (Height::MAX, None);
         self.node_set.set_block_interval(chain.get_latest_membership().parameters.block_interval_ms);
         Ok(())
+    }
+
+    /// Whether each former head from `height` on was compared with a later one. Surveys skip those of retired epochs.
+    fn is_compared_since(&self, height: Height) -> Result<bool, ClientError> {
+        let is_retired = height < self.state.chain.lock().get_first_trusted_height();
+        Ok(!is_retired && self.state.load_uncompared_records()?.range(height..).next().is_none())
     }
 
     fn is_head_epoch_end(&self) -> bool {

@@ -173,9 +173,7 @@ class Session:
             trusted = self._trusted_header if self._survey_time is None else None
             answer = self._check_trusted_header(*trusted, deadline) if trusted else None
             self._survey_nodes(is_local, deadline)
-            # The record describes the nodes' branch only if every head since then was compared with a later one.
-            is_in_outage = answer == BlockAnswer.UNAVAILABLE
-            if trusted and is_in_outage and max(self.state.load_uncompared_records(), default=0) >= trusted[0]:
+            if trusted and answer == BlockAnswer.UNAVAILABLE and not self._is_compared_since(trusted[0]):
                 self._fetch_trusted_header(*trusted, deadline)
             self._survey_time = time.monotonic()
             return True
@@ -184,6 +182,11 @@ class Session:
                 self._survey_lock.release()
             except RuntimeError:
                 pass
+
+    def _is_compared_since(self, height: int) -> bool:
+        """Whether each former head from `height` on was compared with a later one. Surveys skip retired epochs."""
+        is_retired = height < self.chain.get_first_trusted_height()
+        return not is_retired and all(item < height for item in self.state.load_uncompared_records())
 
     def _survey_nodes(self, is_local: bool, deadline: float) -> None:
         """Verify the latest header of each listed node, so that one honest node reveals every membership change."""

@@ -316,3 +316,18 @@ def test_bug_521_pruned_trusted_header_needs_the_history_that_verified_it(networ
     network.create_client(forged_chain.handle_request).get_account(0)
     with pytest.raises(ApiError, match="trusted_header"):
         read_account(forged_chain)
+
+
+def test_bug_1077_outage_hides_no_branch_that_has_retired_the_stored_head(network: Network) -> None:
+    trusted_header = f"1:{network.chain.append_block([network.chain.sign_transfer()]).header.compute_hash().hex()}"
+    network.create_client(network.honest_handler, trusted_header=trusted_header).get_account(0)
+    forked_chain = append_blocks(MockChain(), 4)
+    forked_chain.rotate_keys()
+    append_blocks(forked_chain, 3)
+    outage = HttpResponse(503, b'{"error": {"code": "overloaded", "message": "the archive is unavailable"}}')
+
+    def handle_request(request: Request) -> object:
+        return outage if request.path == "blocks/1" else forked_chain.handle_request(request)
+
+    with pytest.raises(UnavailableError, match="archive is unavailable"):
+        network.create_client(handle_request, trusted_header=trusted_header, timeout_s=3).get_account(0)
