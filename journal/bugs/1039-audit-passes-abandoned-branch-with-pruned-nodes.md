@@ -23,8 +23,20 @@ Without a link, it lists every segment below `--from-height`, in parallel, and r
 The search for the anchor now records such a height, and an audit without a link then fails. That also refuses a range below the fork, unless a trusted header proves it.
 The test is `test_bug_1039_pruned_range_below_a_contradicted_block_fails`.
 
-## Open
+## The last case
 
-A source with only an abandoned branch still passes if the listed nodes have pruned all of its heights. Nothing distinguishes it from a lagging store of the kept branch.
-The same holds if a gap separates it from the kept branch (by reading; see [bug 1097](1097-later-gap-fails-audit-of-intact-range.md)).
-`test_bug_1039_store_with_only_the_abandoned_branch_does_not_pass` is marked as expected to fail.
+A source with only an abandoned branch still passed if the listed nodes had pruned all of its heights, or if a gap separated it from the kept branch.
+Nothing distinguishes it from a lagging store of the kept branch.
+
+**Fix.** One rule replaces the exceptions (AR10). While a listed node answers, no height passes on its certificate. The audit always searches for a block of the nodes,
+whatever the trusted header is, and any contradiction fails it. A hash link to the trusted header suffices only if the nodes have pruned what could link, or are behind it on the same branch.
+That also fixes bugs [1101](1101-partitioned-node-fails-audit-with-trusted-header.md), [1117](1117-trusted-header-above-restored-head.md), [1121](1121-audit-passes-abandoned-branch-in-halt.md) and [1122](1122-pruned-trusted-header-hides-contradiction.md).
+
+**Options** (by reading). Refusing whenever a node is listed but none answers would end the offline use with `--devnet`, which 04284e4 documents. That case remains an offline audit.
+Refusing a trusted header that the nodes have pruned would leave no way to audit an old backup while `QLEDGER_NODES` is set.
+
+**Cost** (counted). An intact source that ends below the nodes' retention, or has a gap below it, now needs a trusted header of its last audited height or a node with that history.
+That narrows the fix of [bug 1097](1097-later-gap-fails-audit-of-intact-range.md). With a trusted header and pruned nodes, the later blocks are read twice.
+
+**Test.** `test_bug_1039_store_with_only_the_abandoned_branch_does_not_pass`. Three tests expected a pass on certificates: those of bugs 1039 (`--to-height=5`) and 1097 now expect the refusal,
+and a pass with a trusted header. That of bug 1046 lists the nodes with the history. `verify` has the same case, which is [bug 1141](1141-verify-passes-pruned-abandoned-receipt.md).

@@ -8,11 +8,17 @@ Found by a model tester. It was a regression of the fix of bug 1059.
 
 **Fix of the message.** If the block is above such a head, the barrier's error is the result.
 
-**Test.** `test_bug_1101_*` in `testing/regressions`. It asserts the message, and the refusal is its expected failure.
+**Test.** `test_bug_1101_*` in `testing/regressions`. It asserts the message, and the pass up to the trusted header.
 
 **Cost** (by reading). The refusal can take one more timeout of 10 s.
 
-## Open
+## The refusal
 
-The audit still fails. The first fix counted nodes that are unavailable below the trusted header's height as stopped.
+The first fix counted nodes that are unavailable below the trusted header's height as stopped.
 That passed an abandoned branch ([bug 1121](1121-audit-passes-abandoned-branch-in-halt.md)), and was reverted.
+
+**Fix.** If the nodes' head is an ancestor of the trusted header, they contradict nothing, and the audit passes up to that header. It warns that it omits the later heights, and fails if `--to-height` requires them.
+
+**Options** (by reading). Passing the later blocks on their certificates would pass a branch that was abandoned above the trusted header.
+
+**Cost** (counted). The range that contains the trusted header is executed again. For a data directory, that is the whole history.

@@ -13,9 +13,15 @@ The audit of the abandoned directory passed. Its only warning had an empty cause
 
 **Test.** `test_bug_1121_*` in `testing/regressions`.
 
-**Cost** (not measured). Bug 1101, a refusal of an intact source, is open again.
+**Cost** (not measured). That reopened bug 1101, a refusal of an intact source, until its second fix.
 
-## Open
+## A restarted node
 
-A node that has restarted in the halt answers only "the node has not caught up yet". It gives no verified header, so it counts as stopped, and the audit passes
-on the trusted header alone. The report quotes that answer. The test's case `is_restarted` is an expected failure. No fix was tried.
+A node that has restarted in the halt answers only "the node has not caught up yet". It gave no verified header, so it counted as stopped, and the audit passed
+on the trusted header alone. `verify` did too, and both also fell back to the stored header.
+
+**Fix.** Both commands work offline only if no listed node answers. Any error code of the API, or an answer to a status request, counts as an answer.
+
+**Cost** (counted). One status request to each node, and up to 2 s, before an offline confirmation. Both commands refuse while every answering node is catching up or overloaded.
+
+**Test.** The case `is_restarted`, and `test_bug_1121_answering_node_prevents_the_offline_confirmation` in the file of bug 1140.

@@ -10,7 +10,7 @@ from cluster import Cluster
 from cluster_operations import build_archive_settings
 from polling import wait_for_value
 from proxies import start_http_proxy
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 pytestmark = pytest.mark.extended("takes about two minutes")
 FULL_INDEX, PRUNING_INDEX = 2, 3
@@ -78,8 +78,8 @@ def test_bug_1039_pruned_nodes_require_a_trusted_header_in_one_branch(cluster):
         assert result.returncode == 1 and EXPECTED_ERROR in result.stderr, result
     assert "The audit passed: heights 1 to 192," in run_audit(format_trusted_option(192)).stdout
     result = run_audit("--to-height=5")
-    assert "The audit passed: heights 1 to 5," in result.stdout
-    assert "heights 1 to 5 have only their certificates" in result.stderr
+    assert result.returncode == 1 and "heights 1 to 5 have only their certificates" in result.stderr, result
+    assert "The audit passed: heights 1 to 5," in run_audit(f"--to-height=5 {format_trusted_option(5)}").stdout
 
 
 def test_bug_1039_pruned_nodes_prove_old_heights_through_later_blocks_of_the_source(cluster):
@@ -101,7 +101,6 @@ def test_bug_1039_kept_branch_below_the_first_checkpoint_fails_the_audit(cluster
     assert "to 320 have only their certificates" in result.stderr, result
 
 
-@mark_known_bug(1039)
 def test_bug_1039_store_with_only_the_abandoned_branch_does_not_pass(cluster):
     result = cluster.try_command("audit abandoned --wait=0", nodes=(PRUNING_INDEX,), machine="abandoned")
     assert "heights 1 to 320 have only their certificates" in result.stderr, result

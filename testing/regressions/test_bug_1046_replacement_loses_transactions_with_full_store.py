@@ -44,5 +44,5 @@ def test_bug_1046_disk_replacement_with_a_full_store_keeps_the_history(other_met
             return max(cluster.get_metric(index, "archive_uploaded_height") for index in ARCHIVE_INDEXES)
 
         poll_until(lambda: get_uploaded_height() >= height, 45)
-        result = cluster.try_command(f"audit store --to-height={height} --wait=0")
+        result = cluster.try_command(f"audit store --to-height={height} --wait=0", nodes=ARCHIVE_INDEXES)
         assert result.returncode == 0, result.stderr

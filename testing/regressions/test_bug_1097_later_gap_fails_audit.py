@@ -1,4 +1,4 @@
-"""`audit` must pass an intact range of a store with one branch, whatever the store lacks above it (O64)."""
+"""`audit` must pass an intact range that a trusted header proves, whatever the store lacks above it (O64)."""
 
 import pytest
 
@@ -36,8 +36,12 @@ def test_bug_1097_range_below_a_missing_block_passes(is_deleted):
 
         for trusted_height in (0, 100):
             result = run_audit(trusted_height, PRUNING_INDEXES)
-            assert result.returncode == 0, result
+            # Nothing distinguishes these heights from an abandoned branch below the gap (bug 1039).
+            assert result.returncode == 1, result
             assert f"heights {trusted_height + 1} to 128 have only their certificates" in result.stderr
             assert "block 320 is damaged or missing" in result.stderr
+        for trusted_height in (128, 200):
+            result = run_audit(trusted_height, PRUNING_INDEXES)
+            assert result.returncode == 0 and "only their certificates" not in result.stderr, result
         result = run_audit(384, ())
         assert result.returncode == 1 and "does not contain the trusted header" in result.stderr, result

@@ -9,7 +9,7 @@ from cluster import Cluster
 from cluster_operations import build_archive_settings
 from polling import wait_for_value
 from proxies import start_http_proxy
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 pytestmark = pytest.mark.extended("takes about two minutes")
 FULL_INDEX, PRUNING_INDEX = 2, 3
@@ -84,10 +84,9 @@ def test_bug_1039_pruned_range_below_a_contradicted_block_fails(cluster):
     assert result.returncode == 1 and "is not that of the listed nodes" in result.stderr, result
 
 
-@mark_known_bug(1122)
 def test_bug_1122_contradicted_block_above_a_pruned_trusted_header_is_reported(cluster):
     trusted = (cluster.directory / "trusted-header").read_text()
     command = f"audit abandoned --to-height=150 --wait=0 --trusted-header={trusted}"
     result = cluster.try_command(command, nodes=(start_pruned_proxy(cluster),), machine="pruned-trusted-header")
     with check_regression():
-        assert result.returncode == 1 or "warning" in result.stderr, result
+        assert result.returncode == 1 and "is not that of the listed nodes" in result.stderr, result

@@ -5,10 +5,9 @@ from cluster_operations import override_address
 from isolation import start_call
 from polling import SETUP_TIMEOUT_S, wait_for_value
 from proxies import TcpProxy
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 
-@mark_known_bug(1101)
 def test_bug_1101_audit_ignores_a_partitioned_node_below_the_trusted_header():
     with Cluster(interval_ms=100) as cluster:
         proxies = [TcpProxy(cluster, cluster.mesh_addresses[index]) for index in cluster.indexes]
@@ -32,3 +31,4 @@ def test_bug_1101_audit_ignores_a_partitioned_node_below_the_trusted_header():
         assert (refusal.returncode, "cut off from a supermajority" in refusal.stderr) == (1, True), refusal.stderr
         with check_regression():
             assert result.returncode == 0, result.stderr
+            assert f"The audit passed: heights 1 to {header.split(':')[0]}," in result.stdout, result.stdout

@@ -7,12 +7,11 @@ import pytest
 from cluster import Cluster
 from cluster_operations import build_archive_settings
 from polling import wait_for_value
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 AUDITED_HEIGHT, TRUSTED_HEIGHT = 100, 384
 
 
-@mark_known_bug(1117)
 @pytest.mark.extended("takes about two minutes")
 def test_bug_1117_abandoned_trusted_header_above_the_head_fails():
     with Cluster("--max-lifetime-ms=5000", interval_ms=50) as cluster:

@@ -6,13 +6,13 @@ import pytest
 
 from cluster import Cluster
 from cluster_operations import rejoin_until_progress
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 TRUSTED_HEIGHT = 300
 
 
 @pytest.mark.extended("builds two branches and waits for several timeouts")
-@pytest.mark.parametrize("is_restarted", [False, pytest.param(True, marks=mark_known_bug(1121))])
+@pytest.mark.parametrize("is_restarted", [False, True])
 def test_bug_1121_audit_refuses_an_abandoned_branch_above_halted_nodes(is_restarted: bool) -> None:
     with Cluster(interval_ms=100) as cluster:
         cluster.start_network()

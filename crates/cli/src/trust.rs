@@ -5,8 +5,10 @@ use std::sync::Once;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
+use futures_util::future::select_ok;
 use qledger_client::{ChainState, Client, ClientError, ClientOptions, ProofError, StateLocation, VerifiedHeader};
-use qledger_types::{CertifiedHeader, Genesis, Hash, TrustedHeader};
+use qledger_schema::ErrorCode;
+use qledger_types::{CertifiedHeader, Genesis, TrustedHeader};
 
 use crate::connection::{NetworkArguments, run_async};
 use crate::output::print_progress;
@@ -19,10 +21,24 @@ const MAX_STORED_HEADER_AGE: Duration = Duration::from_hours(24);
 pub struct Confirmation {
     /// The trusted header, with its source.
     pub text: String,
-    pub is_from_nodes: bool,
+    /// Whether a listed node has answered.
+    pub is_online: bool,
+}
+
+/// The context of a refusal by nodes whose head is below the trusted header. They may be behind, or on another branch.
+#[derive(Debug)]
+pub struct NodesBehind {
+    pub head: TrustedHeader,
+}
+
+impl std::fmt::Display for NodesBehind {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(formatter, "the listed nodes' head {} is below the trusted header", self.head)
+    }
 }
 
 /// `contains_header` tells whether the caller has verified a header in the same history as `certified`.
+/// The trusted or the stored header suffices only if no listed node answers, because a restore may have abandoned it.
 pub fn confirm_header(
     network: &NetworkArguments,
     genesis: &Genesis,
@@ -31,15 +47,15 @@ pub fn confirm_header(
 ) -> Result<Confirmation> {
     // Nodes come first, because a trusted header confirms no later block.
     let mut node_failure = String::from("no node is listed");
-    let mut has_nodes = false;
+    let mut node_error = None;
     if network.devnet.is_some() || !network.urls.is_empty() {
         match run_async(async { Ok(confirm_with_nodes(&network.build_client(NODE_TIMEOUT)?, certified).await) }) {
             Ok(Ok(header)) => {
                 let text = format!("{}, from the listed nodes", convert_header(&header));
-                return Ok(Confirmation { text, is_from_nodes: true });
+                return Ok(Confirmation { text, is_online: true });
             }
             Ok(Err(error)) if error.is_fatal() || matches!(error, ClientError::Proof(_)) => return Err(error.into()),
-            Ok(Err(error)) => (node_failure, has_nodes) = (error.to_string(), true),
+            Ok(Err(error)) => (node_failure, node_error) = (error.to_string(), Some(error)),
             Err(error) if error.downcast_ref().is_some_and(ClientError::is_fatal) => return Err(error),
             Err(error) => node_failure = format!("{error:#}"),
         }
@@ -48,21 +64,13 @@ pub fn confirm_header(
     if let Some(trusted) =
         network.trusted_header.filter(|trusted| *trusted == genesis_header || contains_header(*trusted))
     {
-        if has_nodes
-            && trusted.height < certified.header.height
-            && let Some(header) = confirm_later_header(network, genesis, certified)?
+        if node_error.is_some()
+            && let Some(text) = run_async(compare_with_nodes(network, genesis, certified, trusted))?
         {
-            let text =
-                format!("{trusted}, from --trusted-header, and {}, from the listed nodes", convert_header(&header));
-            return Ok(Confirmation { text, is_from_nodes: true });
+            return Ok(Confirmation { text, is_online: true });
         }
-        if has_nodes && trusted.height >= certified.header.height {
-            check_node_agreement(network, genesis, trusted)?;
-        }
-        return Ok(Confirmation {
-            text: format!("{trusted}, from --trusted-header ({node_failure})"),
-            is_from_nodes: false,
-        });
+        let text = format!("{trusted}, from --trusted-header ({node_failure})");
+        return Ok(Confirmation { text, is_online: false });
     }
     if let Some(trusted) = network.trusted_header {
         anyhow::bail!("it does not contain the trusted header {trusted}, and no node links the two: {node_failure}");
@@ -72,42 +80,66 @@ pub fn confirm_header(
             "a recent trusted header must confirm it ({node_failure}); give --node URL or --trusted-header HEIGHT:HASH"
         )
     })?;
-    Ok(Confirmation { text: format!("{}, from the client state", convert_header(&header)), is_from_nodes: false })
-}
-
-/// Fails if the nodes prove another block at the height of `trusted`, as after a restore that abandoned it.
-fn check_node_agreement(network: &NetworkArguments, genesis: &Genesis, trusted: TrustedHeader) -> Result<()> {
-    let client = build_stateless_client(network, genesis)?;
-    let read_header = read_with_halt_fallback(&client, async || client.get_header(trusted.height).await);
-    match run_async(async { Ok(read_header.await) })? {
-        Ok(header) => check_trusted_hash(trusted, header.block_hash),
-        Err(error) if error.is_fatal() => Err(error.into()),
-        Err(_) => Ok(()),
+    if let Some(error) = node_error {
+        ensure!(!run_async(has_answering_node(network, &error))?, "the listed nodes do not confirm it: {error}");
     }
+    Ok(Confirmation { text: format!("{}, from the client state", convert_header(&header)), is_online: false })
 }
 
-pub fn check_trusted_hash(trusted: TrustedHeader, network_hash: Hash) -> Result<()> {
-    ensure!(
-        network_hash == trusted.block_hash,
-        "the listed nodes' history has block hash {network_hash}, expected the trusted header {trusted}; \
-         one of them is of an abandoned or forged branch"
-    );
-    Ok(())
-}
-
-/// Asks the nodes about a block whose own history contains the trusted header, which they may have pruned. Returns
-/// `None` only if no node gives any verified header: nodes below the trusted header may be on another branch.
-fn confirm_later_header(
+/// Asks the nodes about the higher one of `certified` and `trusted`, which are in one history. They may have pruned
+/// `trusted`. Returns the text of the confirmation, or `None` if no node answers.
+async fn compare_with_nodes(
     network: &NetworkArguments,
     genesis: &Genesis,
     certified: &CertifiedHeader,
-) -> Result<Option<VerifiedHeader>> {
+    trusted: TrustedHeader,
+) -> Result<Option<String>> {
     // The trusted header does not vouch for these answers, so they must not enter the stored state.
     let client = build_stateless_client(network, genesis)?;
-    match run_async(async { Ok(confirm_with_nodes(&client, certified).await) })? {
-        Err(error) if !error.is_fatal() && client.get_verified_height() == 0 => Ok(None),
-        result => Ok(Some(result?)),
+    let is_later = certified.header.height > trusted.height;
+    let result = if is_later {
+        confirm_with_nodes(&client, certified).await
+    } else {
+        read_with_halt_fallback(&client, async || client.get_header(trusted.height).await).await
+    };
+    let error = match result.map(|header| convert_header(&header)) {
+        Ok(header) => {
+            ensure!(
+                is_later || header == trusted,
+                "the listed nodes' history has block hash {}, expected the trusted header {trusted}; \
+                 one of them is of an abandoned or forged branch",
+                header.block_hash
+            );
+            return Ok(Some(format!("{trusted}, from --trusted-header, and {header}, from the listed nodes")));
+        }
+        Err(error) if error.is_fatal() => return Err(error.into()),
+        Err(error) if !is_later && is_pruned(&error) && client.get_verified_height() >= trusted.height => {
+            return Ok(Some(format!("{trusted}, from --trusted-header ({error})")));
+        }
+        Err(error) => error,
+    };
+    if client.get_verified_height() == 0 {
+        ensure!(!has_answering_node(network, &error).await?, "the listed nodes do not confirm it: {error}");
+        return Ok(None);
     }
+    match client.get_latest_header().await.map(|head| convert_header(&head)) {
+        Ok(head) if head.height < trusted.height => Err(anyhow::Error::new(error).context(NodesBehind { head })),
+        _ => Err(error.into()),
+    }
+}
+
+pub fn is_pruned(error: &ClientError) -> bool {
+    error.get_code() == Some(ErrorCode::HistoryUnavailable)
+}
+
+/// Whether `error` is a node's answer, or a node answers a status request, which needs no quorum.
+async fn has_answering_node(network: &NetworkArguments, error: &ClientError) -> Result<bool> {
+    let nodes = network.build_raw_clients()?;
+    let requests = nodes.iter().map(|node| {
+        Box::pin(async { node.get_status().await.map(drop).or_else(|error| error.get_code().map(drop).ok_or(())) })
+    });
+    Ok(error.get_code().is_some()
+        || matches!(tokio::time::timeout(REPORT_TIMEOUT, select_ok(requests)).await, Ok(Ok(_))))
 }
 
 async fn confirm_with_nodes(client: &Client, certified: &CertifiedHeader) -> Result<VerifiedHeader, ClientError> {

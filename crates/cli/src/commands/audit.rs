@@ -25,7 +25,7 @@ use super::executor::{BuiltInExecutor, resolve_program};
 use super::genesis::locate_checkpoint;
 use crate::connection::NetworkArguments;
 use crate::output::{print_line, print_progress};
-use crate::trust::confirm_header;
+use crate::trust::{NodesBehind, confirm_header};
 
 const MAX_EXECUTOR_THREADS: usize = 8;
 
@@ -88,14 +88,11 @@ pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
     let mut last_height = arguments.to_height.or(source.find_last_height()?).context("the archive holds no block")?;
     let mut anchor = Anchor::from_trusted_header(arguments.network.trusted_header, &mut source)?;
     // A data directory has one history, so it needs its anchor only at the end.
-    if matches!(source, Source::Store(_)) {
-        if anchor.get_height() >= last_height {
-            anchor.check_other_branch(&arguments.network, &genesis, &mut source)?;
-        }
+    if matches!(source, Source::Store(_)) && anchor.get_height() < last_height {
         anchor.query_nodes(&arguments.network, &genesis, &mut source, last_height)?;
     }
     let mut branch = None;
-    if let Some(block) = anchor.block
+    if let Some(block) = anchor.get_block()
         && source.has_other_branch(block)?
     {
         ensure!(
@@ -137,6 +134,7 @@ pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
     let (reports, trusted_header) =
         auditor.audit_history(auditor.bounds.clone()).or_else(|error| auditor.audit_anchor_branch(error))?;
     let (start_height, last) = (reports[0].start_height, &reports[reports.len() - 1]);
+    let last_height = last.certified.header.height;
     auditor.progress.remove_file()?;
 
     let sum_counts = |get_count: fn(&RangeReport) -> usize| reports.iter().map(get_count).sum::<usize>();
@@ -202,7 +200,7 @@ impl Auditor {
 
     /// Extends `branch` down to `start_height`, and forgets the passed ranges of any other.
     fn extend_branch(&mut self, start_height: Height) -> Result<()> {
-        let (Some(anchor), Some(_)) = (self.anchor.block, &self.branch) else { return Ok(()) };
+        let (Some(anchor), Some(_)) = (self.anchor.get_block(), &self.branch) else { return Ok(()) };
         let mut source = self.open_source()?;
         let ancestor = source.trace_ancestors(anchor, start_height)?;
         ensure!(ancestor.height <= start_height, describe_missing_ancestor(anchor, ancestor.height));
@@ -214,8 +212,23 @@ impl Auditor {
         Ok(())
     }
 
-    /// Returns the ranges, and the header that confirms them. The range before an unusable checkpoint continues past it.
+    /// Returns the ranges, and the header that confirms them.
     fn audit_history(&mut self, mut bounds: Vec<Height>) -> Result<(Vec<RangeReport>, String)> {
+        let (reports, last_height) = (self.audit_chain(&mut bounds)?, bounds[bounds.len() - 1]);
+        let (confirmed_height, trusted_header) = self
+            .confirm_tip(reports[0].start_height, &reports[reports.len() - 1].certified)
+            .with_context(|| format!("the audit FAILED: block {last_height} is not confirmed as the network's"))?;
+        if confirmed_height == last_height {
+            return Ok((reports, trusted_header));
+        }
+        print_progress!("warning: nothing proves the blocks above height {confirmed_height}; auditing no later height");
+        bounds.retain(|height| *height < confirmed_height);
+        bounds.push(confirmed_height);
+        Ok((self.audit_chain(&mut bounds)?, trusted_header))
+    }
+
+    /// Returns ranges that form one chain. The range before an unusable checkpoint continues past it.
+    fn audit_chain(&mut self, bounds: &mut Vec<Height>) -> Result<Vec<RangeReport>> {
         let reports = loop {
             let audited = &bounds[bounds.partition_point(|height| *height < self.arguments.from_height) - 1..];
             // Nothing in the audit links the genesis to a later checkpoint.
@@ -234,11 +247,7 @@ impl Auditor {
                 bail!("the audit FAILED at height {height}: the checkpoint is not the result of the blocks before it");
             }
         }
-        let (last, last_height) = (&reports[reports.len() - 1].certified, bounds[bounds.len() - 1]);
-        let trusted_header = self
-            .confirm_tip(reports[0].start_height, last)
-            .with_context(|| format!("the audit FAILED: block {last_height} is not confirmed as the network's"))?;
-        Ok((reports, trusted_header))
+        Ok(reports)
     }
 
     /// Audits the heights between each two consecutive `bounds`. Also returns the heights of the unusable checkpoints.
@@ -283,7 +292,9 @@ impl Auditor {
     fn audit_range(&self, start_height: Height, last_height: Height) -> Result<Option<RangeReport>> {
         let (arguments, chain_id) = (&self.arguments, self.genesis.compute_chain_id());
         let mut source = self.open_source()?;
-        if let Some(report) = self.progress.resume_range(start_height, last_height, arguments.network.trusted_header) {
+        if let Some(report) =
+            self.progress.resume_range(&mut source, start_height, last_height, arguments.network.trusted_header)?
+        {
             return self.check_unique_block(&mut source, last_height).map(|()| Some(report));
         }
         let download_directory = (start_height > 0).then(tempfile::tempdir).transpose()?;
@@ -331,17 +342,8 @@ impl Auditor {
         self.progress.record_range(&report).map(|()| Some(report))
     }
 
-    /// Returns whether an anchor descends from `last`, and fails if one descends from another block of that height.
-    fn link_to_anchor(&mut self, source: &mut Source, last: TrustedHeader) -> Result<bool> {
-        self.anchor.query_nodes(&self.arguments.network, &self.genesis, source, last.height)?;
-        let Some(anchor) = self.anchor.block else { return Ok(false) };
-        if anchor.height < last.height {
-            ensure!(
-                !source.has_other_branch(anchor)?,
-                "the store has two histories, and one is proved only up to block {anchor}"
-            );
-            return Ok(false);
-        }
+    /// Returns whether `anchor` descends from `last`, and fails if it descends from another block of that height.
+    fn link_to_anchor(&mut self, source: &mut Source, anchor: TrustedHeader, last: TrustedHeader) -> Result<bool> {
         if anchor.height > last.height {
             print_progress!("following the parent hashes from height {} to {}", anchor.height, last.height);
         }
@@ -349,25 +351,40 @@ impl Auditor {
         if ancestor.height > last.height {
             // Another block at that height shows an abandoned branch, which may contain `last`.
             ensure!(!source.has_other_branch(ancestor)?, describe_missing_ancestor(anchor, ancestor.height));
-            let trusted = self.trusted_header.filter(|trusted| trusted.height < ancestor.height);
-            self.anchor.block = Anchor::from_trusted_header(trusted, source)?.block;
             self.anchor.gap_height = Some(ancestor.height);
-            return self.link_to_anchor(source, last);
+            return Ok(false);
         }
         if ancestor != last {
             _ = self.failed_height.set(last.height);
-            bail!("it is not in the history of block {anchor}");
+            let owner = if self.anchor.node_block == Some(anchor) { "listed nodes'" } else { "trusted header's" };
+            bail!("the {owner} history has block hash {}, expected {}", ancestor.block_hash, last.block_hash);
         }
         Ok(true)
     }
 
+    /// Returns whether a block that the listed nodes serve descends from `last`.
+    fn link_to_nodes(&mut self, source: &mut Source, last: TrustedHeader) -> Result<bool> {
+        loop {
+            self.anchor.query_nodes(&self.arguments.network, &self.genesis, source, last.height)?;
+            let Some(block) = self.anchor.node_block.filter(|block| block.height >= last.height) else {
+                return Ok(false);
+            };
+            if self.link_to_anchor(source, block, last)? {
+                return Ok(true);
+            }
+            // The next search ends below the gap.
+            self.anchor.node_block = None;
+        }
+    }
+
     /// Confirms the last audited block, whose hash chain covers all earlier ones and the checkpoint of `start_height`.
-    fn confirm_tip(&mut self, start_height: Height, certified: &CertifiedHeader) -> Result<String> {
+    /// Returns the confirmed height, which can be lower only without `--to-height`, and the header that confirms it.
+    fn confirm_tip(&mut self, start_height: Height, certified: &CertifiedHeader) -> Result<(Height, String)> {
         let last = TrustedHeader { height: certified.header.height, block_hash: certified.header.compute_hash() };
         let mut source = self.open_source()?;
         let mut trusted = self.arguments.network.trusted_header.filter(|trusted| trusted.height >= start_height);
         if let Some(later) =
-            trusted.take_if(|trusted| trusted.height > last.height && self.anchor.block != Some(*trusted))
+            trusted.take_if(|trusted| trusted.height > last.height && self.anchor.trusted_block != Some(*trusted))
             && let Some(actual) = source.read_header(later.height)?.map(|header| header.compute_hash())
         {
             ensure!(
@@ -375,43 +392,88 @@ impl Auditor {
                 "the archive has block hash {actual}, expected the trusted header {later}"
             );
         }
-        // In a store, this comes first: the confirmation of its abandoned branch would record a conflict with the network.
-        let is_linked_first = matches!(source, Source::Store(_)) || self.anchor.get_height() >= last.height;
-        let mut is_linked = is_linked_first && self.link_to_anchor(&mut source, last)?;
-        // A gap may have separated the trusted header from `last`.
-        trusted.take_if(|trusted| self.anchor.gap_height.is_some_and(|height| height <= trusted.height));
-        let confirmation = confirm_header(&self.arguments.network, &self.genesis, certified, |_| trusted.is_some())?;
-        if !is_linked_first && confirmation.is_from_nodes {
-            is_linked = self.link_to_anchor(&mut source, last)?;
+        let mut has_trusted_link = false;
+        if let Some(block) = self.anchor.trusted_block.filter(|block| block.height >= last.height) {
+            has_trusted_link = self.link_to_anchor(&mut source, block, last)?;
+            if !has_trusted_link {
+                (trusted, self.anchor.trusted_block) = (None, None);
+            }
         }
-        if !is_linked {
-            if let Some(height) = self.anchor.mismatch_height {
-                bail!(
-                    "the source's block {height} is not that of the listed nodes, and nothing proves that the histories \
-                     diverge above height {}{}",
-                    last.height,
-                    self.anchor.describe_failure()
+        // In a store, this comes first: the confirmation of its abandoned branch would record a conflict with the network.
+        let mut has_node_link = false;
+        if matches!(source, Source::Store(_)) && !has_trusted_link {
+            has_node_link = self.link_to_nodes(&mut source, last)?;
+            if let Some(anchor) = self.anchor.get_block().filter(|_| !has_node_link) {
+                ensure!(
+                    !source.has_other_branch(anchor)?,
+                    "the store has two histories, and one is proved only up to block {anchor}"
                 );
             }
-            print_progress!(
-                "warning: heights {} to {} have only their certificates, and no hash chain to a proved header{}",
-                self.anchor.get_height().max(start_height) + 1,
-                last.height,
-                self.anchor.describe_failure()
-            );
-            // An abandoned branch has certificates too, and the kept one may end below the audited heights.
-            // The ranges have checked their own heights, unless they relied on an anchor above a gap.
-            let unchecked_height = if self.anchor.gap_height.is_some() { last.height } else { start_height };
-            self.check_unique_block(&mut source, last.height)?;
-            let segments = self.anchor.get_height() / SEGMENT_HEIGHTS + 1..=unchecked_height / SEGMENT_HEIGHTS;
-            segments.into_par_iter().try_for_each_init(
-                || self.open_source(),
-                |source, segment| {
-                    let source = source.as_mut().map_err(|error| anyhow!("{error:#}"))?;
-                    self.check_unique_block(source, segment * SEGMENT_HEIGHTS)
-                },
-            )?;
         }
-        Ok(confirmation.text)
+        let confirmation =
+            match confirm_header(&self.arguments.network, &self.genesis, certified, |_| trusted.is_some()) {
+                Ok(confirmation) => confirmation,
+                Err(error) => return self.confirm_trusted_heights(&mut source, last.height, error),
+            };
+        let is_online = confirmation.is_online || self.anchor.has_node_header;
+        if has_node_link || is_online && self.link_to_nodes(&mut source, last)? {
+            return Ok((last.height, confirmation.text));
+        }
+        if let Some(height) = self.anchor.mismatch_height {
+            bail!(
+                "the source's block {height} is not that of the listed nodes, and they do not prove that the histories \
+                 diverge above height {}",
+                last.height
+            );
+        }
+        if !has_trusted_link {
+            self.check_unproved_heights(&mut source, start_height, last.height)?;
+        }
+        // An abandoned branch has certificates too, so they suffice only offline.
+        ensure!(
+            !is_online || has_trusted_link && self.anchor.is_search_complete,
+            "no hash chain links it to a block of the listed nodes{}",
+            self.anchor.describe_failure()
+        );
+        Ok((last.height, confirmation.text))
+    }
+
+    /// Returns `error` unless the nodes' head is an ancestor of the trusted header, which then proves the heights up to
+    /// its own. Like [`Self::confirm_tip`] otherwise.
+    fn confirm_trusted_heights(
+        &self,
+        source: &mut Source,
+        last_height: Height,
+        error: anyhow::Error,
+    ) -> Result<(Height, String)> {
+        if let (Some(NodesBehind { head }), Some(trusted)) = (error.downcast_ref(), self.anchor.trusted_block)
+            && trusted.height >= self.arguments.to_height.unwrap_or(self.arguments.from_height)
+            && self.anchor.mismatch_height.is_none()
+            && source.trace_ancestors(trusted, head.height)? == *head
+        {
+            return Ok((trusted.height.min(last_height), format!("{trusted}, from --trusted-header ({error:#})")));
+        }
+        Err(error)
+    }
+
+    /// Warns of the audited heights above the anchor, and fails if the store has a second branch there or before them.
+    fn check_unproved_heights(&self, source: &mut Source, start_height: Height, last_height: Height) -> Result<()> {
+        print_progress!(
+            "warning: heights {} to {last_height} have only their certificates, and no hash chain to a proved header{}",
+            self.anchor.get_height().max(start_height) + 1,
+            self.anchor.describe_failure()
+        );
+        // The kept branch may end below the audited heights.
+        // The ranges have checked their own heights, unless they relied on an anchor above a gap.
+        let unchecked_height = if self.anchor.gap_height.is_some() { last_height } else { start_height };
+        self.check_unique_block(source, last_height)?;
+        let segments = self.anchor.get_height() / SEGMENT_HEIGHTS + 1..=unchecked_height / SEGMENT_HEIGHTS;
+        segments.into_par_iter().try_for_each_init(
+            || self.open_source(),
+            |source, segment| {
+                let source = source.as_mut().map_err(|error| anyhow!("{error:#}"))?;
+                self.check_unique_block(source, segment * SEGMENT_HEIGHTS)
+            },
+        )
     }
 }

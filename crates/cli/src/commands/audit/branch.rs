@@ -2,18 +2,25 @@
 
 use anyhow::{Result, bail};
 use qledger_client::{Client, ClientError};
-use qledger_schema::ErrorCode;
 use qledger_storage::SEGMENT_HEIGHTS;
 use qledger_types::{Genesis, Height, TrustedHeader};
 
 use super::source::Source;
 use crate::connection::{NetworkArguments, run_async};
-use crate::trust::{build_stateless_client, check_trusted_hash, convert_header, read_with_halt_fallback};
+use crate::trust::{build_stateless_client, convert_header, is_pruned, read_with_halt_fallback};
 
+#[derive(Default)]
 pub struct Anchor {
-    pub block: Option<TrustedHeader>,
+    /// The trusted header, if the source has its block.
+    pub trusted_block: Option<TrustedHeader>,
+    /// A block of the source that the listed nodes serve.
+    pub node_block: Option<TrustedHeader>,
     /// Why the listed nodes prove no later block.
     node_failure: String,
+    /// Whether a search has verified a header of the listed nodes.
+    pub has_node_header: bool,
+    /// Whether the last search got each header that it needed, unless the nodes had pruned it.
+    pub is_search_complete: bool,
     /// A height above the audited ones whose block the source lacks, so that no later block can be the anchor.
     pub gap_height: Option<Height>,
     /// The lowest known height at which the source has a block, but not that of the listed nodes.
@@ -22,35 +29,23 @@ pub struct Anchor {
 
 impl Anchor {
     pub fn from_trusted_header(trusted: Option<TrustedHeader>, source: &mut Source) -> Result<Self> {
-        let block = match trusted.filter(|trusted| trusted.height > 0) {
+        let trusted_block = match trusted.filter(|trusted| trusted.height > 0) {
             Some(trusted) => source.select_block(trusted)?.and(Some(trusted)),
             None => None,
         };
-        Ok(Self { block, node_failure: String::new(), gap_height: None, mismatch_height: None })
+        Ok(Self { trusted_block, ..Self::default() })
     }
 
-    /// Fails if the listed nodes, which may have pruned the anchor, prove the store's other branch at its height.
-    pub fn check_other_branch(&self, network: &NetworkArguments, genesis: &Genesis, source: &mut Source) -> Result<()> {
-        if let Some(trusted) = self.block
-            && source.has_other_branch(trusted)?
-        {
-            let mut network_anchor = Self::from_trusted_header(None, source)?;
-            network_anchor.query_nodes(network, genesis, source, trusted.height)?;
-            if let Some(block) = network_anchor.block
-                && let ancestor = source.trace_ancestors(block, trusted.height)?
-                && ancestor.height == trusted.height
-            {
-                check_trusted_hash(trusted, ancestor.block_hash)?;
-            }
-        }
-        Ok(())
+    /// The higher one of the two proved blocks.
+    pub fn get_block(&self) -> Option<TrustedHeader> {
+        self.node_block.into_iter().chain(self.trusted_block).max_by_key(|block| block.height)
     }
 
     pub fn get_height(&self) -> Height {
-        self.block.map_or(0, |block| block.height)
+        self.get_block().map_or(0, |block| block.height)
     }
 
-    /// Looks for a higher block in the listed nodes' history, unless the anchor already proves `last_height`.
+    /// Looks for a block of the listed nodes, unless `node_block` has already reached `last_height`.
     pub fn query_nodes(
         &mut self,
         network: &NetworkArguments,
@@ -58,18 +53,24 @@ impl Anchor {
         source: &mut Source,
         last_height: Height,
     ) -> Result<()> {
-        if self.get_height() >= last_height {
+        if self.node_block.is_some_and(|block| block.height >= last_height) {
             return Ok(());
         }
-        self.node_failure = match build_stateless_client(network, genesis) {
-            Err(error) => format!("{error:#}"),
-            Ok(client) => match run_async(find_network_block(&client, source, last_height, self)) {
-                Ok(block) => {
-                    self.block = block.filter(|block| block.height > self.get_height()).or(self.block);
-                    "no later block of the source is theirs".into()
+        (self.is_search_complete, self.node_failure) = match build_stateless_client(network, genesis) {
+            Err(error) => (false, format!("{error:#}")),
+            Ok(client) => {
+                let result = run_async(find_network_block(&client, source, last_height, self));
+                self.has_node_header |= client.get_verified_height() > 0;
+                match result {
+                    Ok(block) => {
+                        self.node_block = block.or(self.node_block);
+                        (true, "no later block of the source is theirs".into())
+                    }
+                    Err(error) => {
+                        error.downcast::<ClientError>().map(|error| (is_pruned(&error), error.to_string()))?
+                    }
                 }
-                Err(error) => error.downcast::<ClientError>()?.to_string(),
-            },
+            }
         };
         Ok(())
     }
@@ -99,8 +100,7 @@ async fn find_network_block(
     let latest = read_with_halt_fallback(client, async || client.get_latest_header().await).await?;
     let max_height = anchor.gap_height.map_or(stored_height, |height| height - 1).min(latest.height);
     let (mut height, mut step) = (last_height.min(max_height), SEGMENT_HEIGHTS);
-    let is_pruned = |error: ClientError| error.get_code() == Some(ErrorCode::HistoryUnavailable);
-    while height < max_height && client.get_header(height).await.is_err_and(is_pruned) {
+    while height < max_height && client.get_header(height).await.is_err_and(|error| is_pruned(&error)) {
         (height, step) = (height.saturating_add(step).min(max_height), step.saturating_mul(2));
     }
     // A binary search would take a missing pack for the end of the branch.

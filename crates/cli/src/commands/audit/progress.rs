@@ -10,6 +10,7 @@ use qledger_execution::Program;
 use qledger_types::{CertifiedHeader, ChainTip, Hash, Header, Height, TrustedHeader, Value};
 
 use super::checks::Audit;
+use super::source::Source;
 use crate::output::print_progress;
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
@@ -127,24 +128,33 @@ impl Progress {
         }
     }
 
-    /// A range that contains `trusted` is resumed only if it was compared with that header.
+    /// A range is resumed only if `source` has its last block. One that contains `trusted` must also have been compared
+    /// with that header.
     pub fn resume_range(
         &self,
+        source: &mut Source,
         start_height: Height,
         last_height: Height,
         trusted: Option<TrustedHeader>,
-    ) -> Option<RangeReport> {
+    ) -> Result<Option<RangeReport>> {
         let trusted = trusted.filter(|trusted| (start_height..=last_height).contains(&trusted.height));
         let is_match = |report: &&RangeReport| {
             (report.start_height, report.certified.header.height) == (start_height, last_height)
                 && trusted.is_none_or(|trusted| report.trusted_header == Some((trusted.height, trusted.block_hash)))
         };
-        let report = self.file.lock().reports.iter().find(is_match)?.clone();
-        if !report.is_of_this_run {
-            print_progress!("heights {} to {last_height} passed in an earlier run", start_height + 1);
+        let reports: Vec<_> = self.file.lock().reports.iter().filter(is_match).cloned().collect();
+        for report in reports {
+            if !report.is_of_this_run {
+                let block = TrustedHeader { height: last_height, block_hash: report.certified.header.compute_hash() };
+                if source.select_block(block)?.is_none() {
+                    continue;
+                }
+                print_progress!("heights {} to {last_height} passed in an earlier run", start_height + 1);
+            }
+            self.add_heights(last_height - start_height);
+            return Ok(Some(report));
         }
-        self.add_heights(last_height - start_height);
-        Some(report)
+        Ok(None)
     }
 
     /// Deletes the file, so that the next audit reads every block again.
