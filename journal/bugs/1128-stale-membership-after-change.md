@@ -1,4 +1,4 @@
-# Bug 1128 (open): `quorum analyze` and `swap` directly after "In effect" use the previous membership
+# Bug 1128: `quorum analyze` and `swap` directly after "In effect" use the previous membership
 
 A model tester found it. It is a remaining case of [bug 1105](1105-proposal-after-in-effect-is-stale.md), and no regression from its fix.
 
@@ -7,6 +7,8 @@ After the replacement of an operator key, `swap --dry-run` with the new key exit
 
 **Cause** (by reading). Only the membership commands read through the barrier. These two call `get_recent_membership`, which reads the stored headers.
 
-**Why it is open.** No fix was built. They could share the barrier read of `fetch_membership`.
+**Fix.** Both share the barrier read of the membership commands. `swap` skips it unless a node reports a positive margin, because a blocked barrier would delay the swap that ends a halt.
 
-**Test.** `test_bug_1128_*` in `testing/regressions`, which is expected to fail unless the node has stored the block.
+**Cost** (counted). One more read from each listed node. A blocked barrier delays `quorum analyze` by 2 s, or by 5 s if a listed node is also unresponsive.
+
+**Test.** `test_bug_1128_*` in `testing/regressions`.

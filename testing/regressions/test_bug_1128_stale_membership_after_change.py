@@ -6,13 +6,13 @@ import pytest
 
 from cluster import Cluster
 from process_faults import build_slow_sync_environment
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 SLOW_NODE, SYNC_DELAY_MS = 3, 150
 
 
 @pytest.mark.parametrize("command", ["analyze", "swap"])
-@pytest.mark.parametrize("is_stored", [True, pytest.param(False, marks=mark_known_bug(1128))])
+@pytest.mark.parametrize("is_stored", [True, False])
 def test_bug_1128_command_follows_a_recorded_change(command, is_stored):
     with Cluster(interval_ms=1000) as cluster:
         signal_path = cluster.directory / "slow-sync"

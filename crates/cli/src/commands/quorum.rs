@@ -13,6 +13,7 @@ use qledger_types::{
 };
 
 use super::devnet::parse_assignment;
+use super::membership::fetch_current_membership;
 use crate::connection::{NetworkArguments, run_async};
 use crate::halt_report::fetch_halt_report;
 use crate::output::{format_share, print_json, print_line};
@@ -133,7 +134,7 @@ fn load_validators(arguments: &Arguments) -> Result<(Membership, Option<HaltRepo
     }
     let (client, nodes) = (network.build_client(TIMEOUT)?, network.build_raw_clients()?);
     run_async(async {
-        let membership = Membership::clone(&*client.get_recent_membership().await?);
+        let membership = Membership::clone(&*fetch_current_membership(&client, &nodes).await?);
         let report = fetch_halt_report(&client, &nodes, |report| list_voters(&membership, report).is_some()).await?;
         Ok((membership, Some(report)))
     })

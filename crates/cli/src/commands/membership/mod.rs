@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::select_ok;
-use qledger_client::RawClient;
+use qledger_client::{Client, RawClient};
 use qledger_node::key_file::open_key;
 use qledger_registry::preview_change;
 use qledger_schema::NodeState;
@@ -171,19 +171,21 @@ pub fn run_command(command: Command) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-/// Includes every change that was final at the call, unless no listed node passes the read barrier.
 fn fetch_membership(network: &NetworkArguments) -> Result<(Genesis, Arc<Membership>)> {
     let (client, nodes) = (network.build_client(TIMEOUT)?, network.build_raw_clients()?);
-    run_async(async {
-        let (mut membership, barrier_height) =
-            tokio::try_join!(client.get_recent_membership(), async { Ok(fetch_barrier_height(&nodes).await) })?;
-        if let Some(height) = barrier_height.filter(|height| *height > client.get_verified_height()) {
-            // `height` is unverified, so a missing header must not fail the command.
-            let _ = tokio::time::timeout(STATUS_TIMEOUT, client.get_header(height)).await;
-            membership = client.get_recent_membership().await?;
-        }
-        Ok((client.get_genesis().clone(), membership))
-    })
+    Ok((client.get_genesis().clone(), run_async(fetch_current_membership(&client, &nodes))?))
+}
+
+/// Includes every change that was final at the call, unless no listed node passes the read barrier.
+pub async fn fetch_current_membership(client: &Client, nodes: &[RawClient]) -> Result<Arc<Membership>> {
+    let (mut membership, barrier_height) =
+        tokio::try_join!(client.get_recent_membership(), async { Ok(fetch_barrier_height(nodes).await) })?;
+    if let Some(height) = barrier_height.filter(|height| *height > client.get_verified_height()) {
+        // `height` is unverified, so a missing header must not fail the command.
+        let _ = tokio::time::timeout(STATUS_TIMEOUT, client.get_header(height)).await;
+        membership = client.get_recent_membership().await?;
+    }
+    Ok(membership)
 }
 
 /// The first height that one of `nodes` reads through the barrier. `None` while a third of the stake is down.

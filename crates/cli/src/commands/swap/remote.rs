@@ -17,6 +17,7 @@ use super::declaration::{build_next_declaration, is_recorded, read_declaration_f
 use super::effect::{Targets, check_quorum_remains, print_effect};
 use super::target::{TargetPolicy, select_validators};
 use super::{Arguments, find_implementation, report_swaps};
+use crate::commands::membership::fetch_current_membership;
 use crate::halt_report::fetch_halt_report;
 use crate::output::{UNKNOWN_OUTCOME_STATUS, print_line, print_progress};
 
@@ -33,8 +34,13 @@ pub async fn swap_through_api(arguments: &Arguments) -> Result<ExitCode> {
 
     let nodes = arguments.network.build_raw_clients()?;
     // In this order, a swap that is recorded between the two requests is in both answers.
-    let (mut report, recorded) =
-        (fetch_halt_report(&client, &nodes, has_availability).await?, client.get_recent_membership().await?);
+    let mut report = fetch_halt_report(&client, &nodes, has_availability).await?;
+    // Without a quorum the read barrier would only delay the swap that restores one.
+    let recorded = if report.margin_stake.is_some_and(|stake| stake > 0) {
+        fetch_current_membership(&client, &nodes).await?
+    } else {
+        client.get_recent_membership().await?
+    };
     add_confirmed_swaps(&mut report.declarations, &recorded, &arguments.confirmed_swaps);
     presigned.iter().try_for_each(|signed| verify_declaration(&recorded, &ChainVerifier(chain_id), signed))?;
     let states = &report.swap_states;
