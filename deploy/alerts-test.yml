@@ -211,3 +211,21 @@ tests:
         exp_samples:
           - { labels: '{alertname="QledgerInodesAlmostExhausted",instance="exhausted"}', value: 1 }
           - { labels: '{alertname="QledgerBackfillStalled",instance="stalled"}', value: 1 }
+  - name: bug 1126, a validator that reaches no quorum exports no margin
+    interval: 1m
+    input_series:
+      - { series: 'qledger_isolated{instance="partial"}', values: "0x9" }
+      - { series: 'qledger_voting{instance="partial"}', values: "1x9" }
+      - { series: 'qledger_state{instance="partial",state="live"}', values: "1x9" }
+      - { series: 'qledger_isolated{instance="ample"}', values: "0x9" }
+      - { series: 'qledger_voting{instance="ample"}', values: "1x9" }
+      - { series: 'qledger_state{instance="ample",state="live"}', values: "1x9" }
+      - { series: 'qledger_isolated{instance="observer"}', values: "0x9" }
+      - { series: 'qledger_voting{instance="observer"}', values: "0x9" }
+      - { series: 'qledger_state{instance="observer",state="live"}', values: "1x9" }
+      - { series: 'qledger_quorum_margin_ratio{instance="ample"}', values: "0.2x9" }
+    promql_expr_test:
+      - expr: 'count by (alertname, instance) (ALERTS{alertstate="firing"})'
+        eval_time: 5m
+        exp_samples:
+          - { labels: '{alertname="QledgerThinQuorumMargin",instance="partial"}', value: 1 }

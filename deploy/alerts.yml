@@ -51,7 +51,11 @@ groups:
           summary: This node's executor contradicted a certificate. It does not vote until `qledger swap`.
       # At 62/20/11/7 the margin is 6% with everyone connected, and at most 3.7% with one implementation away.
       - alert: QledgerThinQuorumMargin
-        expr: qledger_quorum_margin_ratio < 0.04
+        # A live validator that reaches no quorum exports no margin.
+        expr: >-
+          qledger_quorum_margin_ratio < 0.04
+          or (qledger_isolated == 0 and qledger_voting == 1 and ignoring (state) qledger_state{state="live"} == 1
+          unless qledger_quorum_margin_ratio)
         for: 2m
         labels: { severity: warning }
         annotations:

@@ -1,4 +1,4 @@
-# Bug 1126 (open): a validator that reaches no quorum on a live chain shows no warning
+# Bug 1126: a validator that reaches no quorum on a live chain shows no warning
 
 A model tester found it. It is a regression from the fix of [bug 1104](1104-swap-through-partly-connected-validator-halts.md).
 
@@ -9,6 +9,8 @@ By reading, `QledgerThinQuorumMargin` therefore clears for that node when its ma
 
 **Cause** (by reading). `margin_stake` is now null in this state. `status` prints `unavailable_operators` only with a margin, and no alert rule covers the absent metric. `/v1/halt` still lists those operators.
 
-**Why it is open.** No fix was built. `status` and the page could list the operators without a margin, and the node could export the metric as 0.
+**Fix.** `status` and the page list those operators without a margin. `QledgerThinQuorumMargin` also fires for a live, voting validator that is not isolated and exports no margin.
 
-**Test.** `test_bug_1126_*` in `testing/regressions`, which is expected to fail if the node reaches no quorum. It checks only `status`.
+**Cost** (counted). None.
+
+**Test.** `test_bug_1126_*` in `testing/regressions` and `testing/web`, and a case in `deploy/alerts-test.yml`.

@@ -2,17 +2,18 @@
 
 import pytest
 
+from alert_monitor import AlertMonitor
 from cluster import Cluster
 from cluster_operations import override_address
 from polling import wait_for_value
 from proxies import TcpProxy
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 from test_bug_1104_swap_through_partly_connected_validator import list_unavailable_validators
 
 ENTRY_NODE = 3
 
 
-@pytest.mark.parametrize("peer", [2, pytest.param(0, marks=mark_known_bug(1126))], ids=["quorum", "no-quorum"])
+@pytest.mark.parametrize("peer", [2, 0], ids=["quorum", "no-quorum"])
 def test_bug_1126_status_names_the_unreachable_validator(peer):
     with Cluster(interval_ms=1000) as cluster:
         proxies = []
@@ -32,3 +33,6 @@ def test_bug_1126_status_names_the_unreachable_validator(peer):
         output = wait_for_value(read_live_status)
         with check_regression():
             assert f"validator-{peer}" in output
+        if peer == 0:
+            monitor = AlertMonitor(cluster)
+            wait_for_value(lambda: ENTRY_NODE in monitor.list_alerted_nodes("QledgerThinQuorumMargin"))

@@ -150,6 +150,16 @@ def test_bug_873_cards_state_one_stake_per_implementation(page: Page, devnet: De
     expect(page.locator("#results").get_by_text("staked")).to_have_count(4)
 
 
+def test_bug_1126_missing_validators_are_shown_without_a_margin(page: Page, devnet: Devnet) -> None:
+    halt = fetch_json(devnet, "halt")
+    operator = {"operator": "operator-1", "stake": halt["total_stake"] // 2, "validator_names": ["validator-1"]}
+    halt |= {"is_halted": False, "margin_stake": None, "unavailable_operators": [operator | {"validators": [1]}]}
+    page.route("**/v1/halt", lambda route: route.fulfill(json=halt))
+    page.goto(devnet.urls[0])
+    expect(page.locator("#missing-operators")).to_contain_text("No vote seen from operator-1")
+    expect(page.locator("#missing-operators")).to_be_visible()
+
+
 def test_token_is_requested_and_not_stored(page: Page, tmp_path: Path) -> None:
     tokens_path, directory = tmp_path / "tokens", tmp_path / "net"
     tokens_path.write_text(f"member {TOKEN}\n")

@@ -77,16 +77,18 @@ function createResultCard(reports, report, names, requiredCount) {
   return card;
 }
 
-// A node without a margin is syncing, stalled or isolated, so its view of the votes says nothing about other validators.
+// A node without a margin or unavailable operators is syncing, stalled or isolated, so its view of the votes says nothing
+// about other validators.
 export function renderMargin(halt, isObserver) {
   const isKnown = halt?.margin_stake != null;
-  getElement("votes").hidden = !isKnown || isObserver;
+  const hasView = isKnown || halt?.unavailable_operators?.length > 0;
+  getElement("votes").hidden = !hasView || isObserver;
   const [, className, label] = MARGIN_LEVELS.find(([bound]) => isKnown && halt.margin_stake < bound * halt.total_stake) ?? [0, "", ""];
   getElement("margin-card").className = `card ${className}`;
   getElement("margin-level").hidden = !label;
   setText("margin-level", halt?.is_halted ? "halted" : label);
   setText("margin", isKnown ? formatShare(halt.margin_stake, halt.total_stake) : "–");
-  if (!isKnown) return;
+  if (!hasView) return;
   const missing = (halt.is_halted ? halt.votes.missing_operators : halt.unavailable_operators).map(
     ({ operator, stake, validator_names: names }) => `${operator} (${formatShare(stake, halt.total_stake)}: ${names.join(", ")})`,
   );

@@ -157,6 +157,9 @@ fn print_halt_report(report: &HaltReport, network: &NetworkArguments) {
             format_share(margin_stake, report.total_stake)
         );
         print_missing_operators(&report.unavailable_operators, report.total_stake);
+    } else if !report.is_halted && !report.unavailable_operators.is_empty() {
+        print_line!("Halt margin: unknown, because the validators that this node reaches form no quorum.");
+        print_missing_operators(&report.unavailable_operators, report.total_stake);
     }
     if !report.declarations.is_empty() {
         print_line!("\n{} swaps are declared in votes, and not yet recorded on chain.", report.declarations.len());
