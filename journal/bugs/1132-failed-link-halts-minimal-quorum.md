@@ -1,6 +1,6 @@
 # Bug 1132 (open): one failed link halts the chain while a validator is down
 
-A model tester saw it once, and another reproduced it.
+A model tester saw it once, and another reproduced it. 04284e4 has it too.
 
 **How it shows** (measured, four validators, 200 ms blocks). One validator is stopped, and the other three finalize blocks. Then the link between two of them fails, and both still reach the third.
 In each of six such combinations the chain finalized at most three blocks in 40 s. With all four running, one failed link did not slow it: about 200 blocks.

@@ -4,7 +4,7 @@ A model tester noticed it, and another reproduced it. It is the case of [bug 104
 
 **How it shows** (measured). Three validators are restored from backups at height 10, and one from a backup at about height 130 with `retain_heights = 64`. All set `resolved_fork_height`.
 The three download the newer state, but stay at height 10. Their `problem` says that the signer is recovering. Nothing was finalized in 40 s, whether the newest backup had 62% or 7% of the stake.
-Without pruning, finality resumes.
+Without pruning, finality resumes. On 04284e4 it also resumed with pruning (1 run), so this is a regression.
 
 **Cause** (by analogy with bug 1048, not confirmed). No peer has the headers that link the older heads to the newer state.
 

@@ -1,6 +1,6 @@
 # Bug 1142 (open): a damaged batch that the start reports is not fetched again
 
-It is the remaining case of [bug 1064](1064-batch-repair-leaves-block-unreadable.md). A model tester reproduced it.
+It is the remaining case of [bug 1064](1064-batch-repair-leaves-block-unreadable.md). A model tester reproduced it. 04284e4 has it too.
 
 **How it shows** (measured). One bit of a finalized transaction is flipped while the node is stopped. The start logs `dropping damaged data` and counts it, but `missing_blocks` and `incomplete_blocks` stay 0.
 When the peers stopped 25 s later, the node answered 410 for that block's transactions and receipts. A read, or the scrub, repairs the block while a peer has it. So does the start itself if the block is recent.
