@@ -16,8 +16,6 @@ const BROKEN_PROMISE_STATUS: u8 = 1;
 /// Status 2 is the argument parser's.
 pub const FAILURE_STATUS: u8 = 3;
 pub const REPORT_VERSION: u32 = 1;
-/// Runs of one case, of which all but the last had a [`Harness::missed_fault`] and no other failure.
-const MAX_ATTEMPT_COUNT: u32 = 3;
 
 #[derive(Serialize)]
 struct Report {
@@ -65,7 +63,7 @@ pub fn run_scenario(scenario: &Scenario, options: &Options) -> Result<ExitCode> 
     }
     let (mut has_failure, mut has_broken_promise) = (false, false);
     for case in cases {
-        let report = run_case(scenario, &case, options, 1)?;
+        let report = run_case(scenario, &case, options)?;
         has_failure |= !report.passed;
         has_broken_promise |= !report.broken_promises.is_empty();
         if options.json {
@@ -77,7 +75,7 @@ pub fn run_scenario(scenario: &Scenario, options: &Options) -> Result<ExitCode> 
     Ok(select_exit_code(has_broken_promise, has_failure))
 }
 
-fn run_case(scenario: &Scenario, case: &str, options: &Options, attempt_number: u32) -> Result<Report> {
+fn run_case(scenario: &Scenario, case: &str, options: &Options) -> Result<Report> {
     ensure!(
         (scenario.list_cases)().iter().any(|known| known == case || (known.contains(':') && case.contains(':'))),
         "{} has no case {case:?}; see `qledger-chaos list --cases`",
@@ -97,14 +95,6 @@ fn run_case(scenario: &Scenario, case: &str, options: &Options, attempt_number: 
             .extend(summary.as_ref().and_then(|summary| summary.check_coverage().err()).map(|error| error.to_string()));
     }
     let broken_promises = harness.history.lock().violations.clone();
-    if let Some(reason) = harness.missed_fault.take() {
-        if errors.is_empty() && broken_promises.is_empty() && attempt_number < MAX_ATTEMPT_COUNT {
-            harness.log(format!("attempt {attempt_number} passed the checks, but without the planned fault: {reason}"));
-            drop((harness, directory));
-            return run_case(scenario, case, options, attempt_number + 1);
-        }
-        errors.push(format!("attempt {attempt_number} did not cause the planned fault: {reason}"));
-    }
     let passed = errors.is_empty() && broken_promises.is_empty();
     let mut report = Report {
         version: REPORT_VERSION,

@@ -59,8 +59,6 @@ pub struct Harness {
     pub measurements: BTreeMap<&'static str, serde_json::Value>,
     /// While false, a node that exits by itself fails every wait.
     pub is_exit_expected: bool,
-    /// Why the fault did not happen as planned. If every other check passes, the case runs again on a new network.
-    pub missed_fault: Option<String>,
     /// By validator id.
     groups: Vec<Group>,
 }
@@ -121,7 +119,6 @@ impl Harness {
             rate,
             measurements: BTreeMap::new(),
             is_exit_expected: false,
-            missed_fault: None,
             groups: validators.iter().map(|(group, _)| *group).collect(),
         };
         (0..validators.len()).try_for_each(|node_index| harness.observe_node(node_index))?;

@@ -14,10 +14,6 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const VALIDATORS_PER_TIMEOUT_STEP: usize = 64;
 const ACCOUNTS_PER_TIMEOUT_STEP: u32 = 20_000_000;
 
-#[derive(Debug, thiserror::Error)]
-#[error("{0}")]
-struct WaitTimeout(String);
-
 impl Harness {
     /// A timeout for this network's size. It detects a stuck run, and is no performance target.
     pub fn scale_timeout(&self, base_seconds: u64) -> Duration {
@@ -47,23 +43,8 @@ impl Harness {
                 return Ok(value);
             }
             let height = self.get_height();
-            ensure!(
-                Instant::now() < deadline,
-                WaitTimeout(format!("timed out after {timeout:?} at height {height} until {condition}"))
-            );
+            ensure!(Instant::now() < deadline, "timed out after {timeout:?} at height {height} until {condition}");
             std::thread::sleep(POLL_INTERVAL);
-        }
-    }
-
-    /// Converts a timeout in `outcome` to `None`, and records it as [`Self::missed_fault`]. Only for waits that show that
-    /// an attack took its planned course, which a stalled node can prevent without breaking a promise.
-    pub fn record_missed_fault<T>(&mut self, outcome: Result<T>) -> Result<Option<T>> {
-        match outcome {
-            Err(error) if error.is::<WaitTimeout>() => {
-                self.missed_fault = Some(format!("{error:#}"));
-                Ok(None)
-            }
-            outcome => outcome.map(Some),
         }
     }
 

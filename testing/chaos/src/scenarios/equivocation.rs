@@ -28,9 +28,7 @@ fn list_records(harness: &Harness, node_index: usize) -> Result<Vec<Equivocation
 }
 
 /// Starts the network with the group `byzantine` equivocating once. The group `second-side` gets the second block.
-///
-/// Returns `None` if the proposer missed its slot, and finality continues.
-pub fn run_attack(harness: &mut Harness, timing: Timing, omits_evidence: bool) -> Result<Option<Attack>> {
+pub fn run_attack(harness: &mut Harness, timing: Timing, omits_evidence: bool) -> Result<Attack> {
     if timing == Timing::Simultaneous {
         let byzantine = harness.list_group("byzantine");
         let relay_loss = Behavior::RelayLoss { proposers: list_validator_ids(harness, "byzantine") };
@@ -42,7 +40,7 @@ pub fn run_attack(harness: &mut Harness, timing: Timing, omits_evidence: bool) -
 }
 
 /// Like [`run_attack`], but the honest nodes are unmodified. A relayed block can then prevent the split.
-pub fn run_relayed_attack(harness: &mut Harness, timing: Timing, omits_evidence: bool) -> Result<Option<Attack>> {
+pub fn run_relayed_attack(harness: &mut Harness, timing: Timing, omits_evidence: bool) -> Result<Attack> {
     let byzantine = harness.list_group("byzantine");
     let behavior = Behavior::Equivocation(Equivocation {
         byzantine: list_validator_ids(harness, "byzantine"),
@@ -57,7 +55,7 @@ pub fn run_relayed_attack(harness: &mut Harness, timing: Timing, omits_evidence:
 
     let action = Action::Transfer { to: 1, amount: SIGNAL_AMOUNT };
     harness.load.submit_bodies(vec![TransactionBody::new(0, derive_public_key(0), action, Reference::ZERO, 0)], 0);
-    let outcome = harness.wait_until("a Byzantine proposer sends two blocks", harness.scale_timeout(90), |harness| {
+    let attack = harness.wait_until("a Byzantine proposer sends two blocks", harness.scale_timeout(90), |harness| {
         for &node_index in &byzantine {
             for record in list_records(harness, node_index)? {
                 if let EquivocationRecord::Proposals { height, block_hashes, reveal_height } = record {
@@ -71,28 +69,19 @@ pub fn run_relayed_attack(harness: &mut Harness, timing: Timing, omits_evidence:
             }
         }
         Ok(None)
-    });
-    let Some(attack) = harness.record_missed_fault(outcome)? else {
-        return harness.wait_for_blocks(1).map(|()| None);
-    };
+    })?;
     let Attack { height, proposer, block_hashes: [first, second], reveal_height } = attack;
     harness.log(format!("height {height}: validator {proposer} proposed both {first:.8} and {second:.8}"));
     if reveal_height > height {
         harness
             .log(format!("it showed the second block to one validator, after height {} was final", reveal_height - 1));
     }
-    Ok(Some(attack))
+    Ok(attack)
 }
 
 impl Attack {
-    /// Returns false if the votes did not split, as when a stalled validator prevotes nil or skips the round.
-    pub fn poll_for_split(&self, harness: &mut Harness) -> Result<bool> {
-        let outcome = self.wait_for_double_votes(harness);
-        Ok(harness.record_missed_fault(outcome)?.is_some())
-    }
-
     /// Waits until every Byzantine validator has prevoted and precommitted both blocks.
-    fn wait_for_double_votes(&self, harness: &mut Harness) -> Result<()> {
+    pub fn wait_for_double_votes(&self, harness: &mut Harness) -> Result<()> {
         let mut remaining = harness.list_group("byzantine");
         harness.wait_until(
             "every Byzantine validator votes for both blocks",

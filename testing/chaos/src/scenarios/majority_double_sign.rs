@@ -28,8 +28,8 @@ fn plan_network(case: &str, _: &Options) -> Result<NetworkPlan> {
 }
 
 fn run(harness: &mut Harness, _: &str) -> Result<()> {
-    let Some(attack) = run_attack(harness, Timing::Simultaneous, false)? else { return Ok(()) };
-    attack.poll_for_split(harness)?;
+    let attack = run_attack(harness, Timing::Simultaneous, false)?;
+    attack.wait_for_double_votes(harness)?;
     attack.wait_for_evidence(harness)?;
     harness.wait_for_blocks(harness.options.get_fault_duration(5, 2).as_secs())
 }

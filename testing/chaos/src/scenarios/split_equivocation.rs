@@ -39,8 +39,11 @@ fn run(harness: &mut Harness, case: &str) -> Result<()> {
         }
     }
     let start_attack = if case == "relayed" { run_relayed_attack } else { run_attack };
-    let Some(attack) = start_attack(harness, timing, omits_evidence)? else { return Ok(()) };
-    let is_split = timing == Timing::Simultaneous && case != "relayed" && attack.poll_for_split(harness)?;
+    let attack = start_attack(harness, timing, omits_evidence)?;
+    let is_split = timing == Timing::Simultaneous && case != "relayed";
+    if is_split {
+        attack.wait_for_double_votes(harness)?;
+    }
     let evidence_height = attack.wait_for_evidence(harness)?;
     ensure!(
         evidence_height <= attack.reveal_height + MAX_EVIDENCE_DELAY_BLOCKS,
