@@ -1,4 +1,4 @@
-# Bug 1137 (open): a survey that times out after a transition hides a fork from the next process
+# Bug 1137: a survey that times out after a transition hides a fork from the next process
 
 It is the remaining case of [bug 1085](1085-slow-node-hides-fork.md). A model tester reproduced it.
 
@@ -7,6 +7,10 @@ The next process reads from an intact node of the other branch, and reports no c
 
 **Cause** (by reading). A survey that times out stores its last verified transition as the head (K3). Only the process remembers that the previous head is not yet compared.
 
-**Why it is open.** No fix was tried. The state could keep the previous head until a survey has compared it.
+**Fix.** With [bug 1129](1129-failed-survey-hides-fork.md), both libraries store the previous head as uncompared before they replace it, and later surveys compare it (K3).
 
-**Test.** `test_bug_1137_*` in `testing/regressions`, which is expected to fail after the failed survey.
+**Limit.** No survey compares a head whose epoch the other branch's transitions have retired (K5).
+
+**Cost** (counted). One synced file after such a timeout.
+
+**Test.** `test_bug_1137_*` in `testing/regressions`.

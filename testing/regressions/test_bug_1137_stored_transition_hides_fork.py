@@ -6,7 +6,7 @@ import time
 import pytest
 
 from proxies import start_http_proxy
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 from test_bug_1085_1086_slow_node import cluster as cluster
 from test_bug_1085_1086_slow_node import copy_first_state, has_conflict, read_balance
 
@@ -36,7 +36,7 @@ def start_paging_proxy(cluster):
 
 
 @pytest.mark.parametrize("client_kind", ["command", "sdk"])
-@pytest.mark.parametrize("has_failed_survey", [False, pytest.param(True, marks=mark_known_bug(1137))])
+@pytest.mark.parametrize("has_failed_survey", [False, True])
 def test_bug_1137_failed_survey_hides_no_fork(changed_cluster, client_kind, has_failed_survey):
     machine = copy_first_state(changed_cluster)
     if has_failed_survey:
