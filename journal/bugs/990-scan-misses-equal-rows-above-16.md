@@ -46,3 +46,7 @@ and 4.0 to 4.1 s of CPU time, which is 16 ms for each group (measured alternatel
 - The search for another first file reads statements, and still tests 17 occurrences. It runs for every new batch, so the wider range would add 22 ms for each earlier payment to the same recipients.
 
 Only the second option above closes them, because nothing but the hash distinguishes such a transfer. At 15,000 distinct transfers per second it needs 330 cores to keep up with the chain (extrapolated), which equals refusing every edit.
+
+That option was then built for the block scan, by removing the limit of 256 groups, and dropped. The expected failure passed. But after only 2,000 unrelated transfers, one added row took 49.1, 49.7 and 45.8 s of CPU time
+instead of 5.9, 6.1 and 6.5 s (measured alternately, at optimization level 1, on a loaded machine). At 24 ms each, a million transfers since the batch began make every edit take 6.7 hours of CPU time (extrapolated).
+That is [bug 1089](1089-one-added-row-takes-minutes-of-hashing.md) for all traffic. Refusing above the limit instead stops every correction on a busy chain that ran rule version 2.

@@ -14,8 +14,9 @@ use qledger_client::{CheckOptions, Client, Payment, TransactionOutcome};
 use qledger_types::{Hash, HashTag};
 
 use super::batch::Registration;
+use super::input::PaymentRow;
 use super::journal::Journal;
-use super::location::{get_default_path, has_journal};
+use super::location::{has_journal, has_sender, list_journal_paths};
 use super::sender::Sender;
 use super::unrecorded::allows_earlier_releases;
 use crate::sending::SenderKeys;
@@ -93,19 +94,15 @@ pub fn check_new_batch_id(batch_id: &str) -> Result<()> {
     Ok(())
 }
 
-/// The default journals in `directory`, or the links of a state directory. An unreadable directory has none.
-fn list_journal_paths(directory: &Path) -> impl Iterator<Item = PathBuf> {
-    let paths = directory.read_dir().into_iter().flatten().flatten().map(|entry| entry.path());
-    paths.filter(|path| *path == get_default_path(&path.with_extension("")))
-}
-
-/// Returns whether a journal at `own_path` or in `directories` has attempts under exactly `batch_id`. If none has, it
-/// fails if one has attempts under an equivalent id. A `chain_id` excludes the journals of other chains.
+/// Returns whether the journal at `own_path`, or one in `directories` with a sender of `rows`, has attempts under exactly
+/// `batch_id`. If none has, it fails if any has attempts under an equivalent id. A `chain_id` excludes the journals of
+/// other chains.
 pub fn check_journaled_ids(
     own_path: &Path,
     directories: &[&Path],
     chain_id: Option<Hash>,
     batch_id: &str,
+    rows: &[PaymentRow],
 ) -> Result<bool> {
     let other_paths: BTreeSet<PathBuf> = directories.iter().flat_map(|path| list_journal_paths(path)).collect();
     let mut conflict = None;
@@ -126,7 +123,12 @@ pub fn check_journaled_ids(
             Some(used_id) if used_id != batch_id => {
                 conflict = Some((path, describe_equivalent_id(batch_id, Some(used_id))))
             }
-            _ if journal.is_some() => return Ok(true),
+            _ if journal
+                .as_ref()
+                .is_some_and(|journal| path == own_path || has_sender(&journal.list_senders(), rows)) =>
+            {
+                return Ok(true);
+            }
             _ => {}
         }
     }
@@ -143,6 +145,7 @@ pub fn check_id_offline(
     is_named: bool,
     client: Option<&Client>,
     batch_id: &str,
+    rows: &[PaymentRow],
 ) -> Result<()> {
     let journal = File::open(journal_path).ok().and_then(|file| Journal::read_file(file).ok());
     if let Some(journal) = journal.as_ref().filter(|_| is_named) {
@@ -152,7 +155,7 @@ pub fn check_id_offline(
         journal.is_some_and(|journal| journal.get_batch_id().is_none() && !journal.get_attempts().is_empty());
     let directories = [input_path.parent(), journal_path.parent(), client.and_then(Client::get_state_directory)];
     let directories = Vec::from_iter(directories.into_iter().flatten());
-    check_journaled_ids(journal_path, &directories, client.map(Client::get_chain_id), batch_id)
+    check_journaled_ids(journal_path, &directories, client.map(Client::get_chain_id), batch_id, rows)
         .and_then(|is_known| if is_known || is_version_1 { Ok(()) } else { check_new_batch_id(batch_id) })
         .context("only an existing batch can have this id, and --dry-run does not read the ledger")
 }

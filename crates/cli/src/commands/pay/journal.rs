@@ -331,6 +331,10 @@ impl Journal {
         &self.attempts[..self.first_attempt_count]
     }
 
+    pub fn list_senders(&self) -> BTreeSet<AccountId> {
+        self.attempts.iter().map(|attempt| attempt.get_row().from).collect()
+    }
+
     pub fn get_attempts(&self) -> &[Attempt] {
         &self.attempts
     }

@@ -24,6 +24,16 @@ pub fn has_journal(path: &Path) -> bool {
     path.metadata().is_ok_and(|metadata| metadata.len() > 0)
 }
 
+/// The default journals in `directory`, or the links of a state directory. An unreadable directory has none.
+pub fn list_journal_paths(directory: &Path) -> impl Iterator<Item = PathBuf> {
+    let paths = directory.read_dir().into_iter().flatten().flatten().map(|entry| entry.path());
+    paths.filter(|path| *path == get_default_path(&path.with_extension("")))
+}
+
+pub fn has_sender(senders: &BTreeSet<AccountId>, rows: &[PaymentRow]) -> bool {
+    rows.iter().any(|row| senders.contains(&row.payment.from))
+}
+
 fn format_batch_name(batch_id: &str) -> String {
     format!("{}.{EXTENSION}", Reference::from(Hash::from_value(HashTag::BatchReference, &batch_id)))
 }
@@ -50,26 +60,42 @@ pub fn find_journal(input_path: &Path, state_directory: &Path, batch_id: &str, r
     };
     match state_directory.join(&name).canonicalize() {
         Ok(path) if path != own_path && !has_attempts(&own_path)? && has_attempts(&path)? => {
-            check_shared_sender(&path, rows).map(|()| path)
+            let senders = read_journal(&path)?.as_ref().map(Journal::list_senders).unwrap_or_default();
+            check_shared_sender(&senders, Some(&path), rows).map(|()| path)
         }
         _ => Ok(own_path),
     }
 }
 
 /// A file of other senders is either their own batch or a mistake. As a correction, it would close the journal's rows.
-fn check_shared_sender(journal_path: &Path, rows: &[PaymentRow]) -> Result<()> {
-    let journal = read_journal(journal_path)?;
-    let senders =
-        BTreeSet::from_iter(journal.iter().flat_map(Journal::get_attempts).map(|attempt| attempt.get_row().from));
+fn check_shared_sender(senders: &BTreeSet<AccountId>, journal_path: Option<&Path>, rows: &[PaymentRow]) -> Result<()> {
     ensure!(
-        rows.iter().any(|row| senders.contains(&row.payment.from)),
+        senders.is_empty() || has_sender(senders, rows),
         "this machine has used this batch id for another file, from the accounts {:?}. Nothing was sent. If this file \
          corrects that one, add --journal {}. If it was already sent under another --batch-id, use exactly that id, \
          because this one pays it again. Only if it is another sender's batch with no other id, name a new --journal",
         Vec::from_iter(senders.iter().take(16)),
-        journal_path.display()
+        journal_path.map_or("with that file's journal".into(), Path::to_string_lossy)
     );
     Ok(())
+}
+
+/// Fails if this machine has used `batch_id` for a file without a sender of `rows`. Unlike [`find_journal`], it also
+/// covers a journal that was moved, or whose link was replaced.
+pub fn check_earlier_senders(state_directory: &Path, batch_id: &str, rows: &[PaymentRow]) -> Result<()> {
+    // Earlier releases wrote only the link.
+    for path in list_journal_paths(state_directory).filter_map(|path| path.canonicalize().ok()) {
+        let prefix = File::open(&path)
+            .ok()
+            .and_then(|file| Journal::read_until(file, |journal| journal.get_batch_id().is_some()).ok());
+        if prefix.is_some_and(|prefix| prefix.get_batch_id() == Some(batch_id))
+            && let Some(journal) = read_journal(&path)?
+        {
+            check_shared_sender(&journal.list_senders(), Some(&path), rows)?;
+        }
+    }
+    let senders = SenderRecord::from_batch_id(state_directory, batch_id, &[]).read_senders()?;
+    check_shared_sender(&senders.unwrap_or_default(), None, rows)
 }
 
 fn read_journal(path: &Path) -> Result<Option<Journal>> {
@@ -90,8 +116,7 @@ fn check_unchanged(input_path: &Path, journal_path: &Path) -> Result<()> {
 
 /// The readable journals that [`link_journal`] has linked, one at a time.
 pub fn read_linked_journals(state_directory: &Path) -> impl Iterator<Item = Journal> {
-    let paths = state_directory.read_dir().into_iter().flatten().flatten().map(|entry| entry.path());
-    paths.filter(|path| path.extension() == Some(EXTENSION.as_ref())).filter_map(|path| read_journal(&path).ok()?)
+    list_journal_paths(state_directory).filter_map(|path| read_journal(&path).ok()?)
 }
 
 /// Lets a copy of the file elsewhere on this machine find the journal.
@@ -134,17 +159,27 @@ impl SenderRecord {
         Self { path: state_directory.join(format!("batch-{name}.json")), version: 1, senders }
     }
 
-    pub fn check_senders(&self) -> Result<()> {
+    /// A record that every file of the batch finds, whatever its recipients and amounts.
+    pub fn from_batch_id(state_directory: &Path, batch_id: &str, rows: &[RowId]) -> Self {
+        Self { senders: rows.iter().map(|row| row.from).collect(), ..Self::new(state_directory, batch_id, &[]) }
+    }
+
+    fn read_senders(&self) -> Result<Option<BTreeSet<AccountId>>> {
         if !self.path.try_exists()? {
-            return Ok(());
+            return Ok(None);
         }
         let stored: Self = read_json(&self.path)?;
         check_version(&self.path, stored.version, self.version)?;
+        Ok(Some(stored.senders))
+    }
+
+    pub fn check_senders(&self) -> Result<()> {
+        let Some(stored_senders) = self.read_senders()? else { return Ok(()) };
         ensure!(
-            stored.senders == self.senders,
+            stored_senders == self.senders,
             "this batch id was already used for the same recipients and amounts, from the accounts {:?}. Correct the \
              sender, or give a new batch a new --batch-id",
-            Vec::from_iter(stored.senders.iter().take(16))
+            Vec::from_iter(stored_senders.iter().take(16))
         );
         Ok(())
     }

@@ -122,7 +122,7 @@ fn pay_file(arguments: &Arguments, input_path: &Path, journal_path: &mut PathBuf
     if arguments.dry_run {
         let journal_path = resolve_path(journal_path).unwrap_or_else(|_| journal_path.clone());
         let is_named = arguments.journal.is_some();
-        check_id_offline(input_path, &journal_path, is_named, client.as_ref().ok(), &batch_id)?;
+        check_id_offline(input_path, &journal_path, is_named, client.as_ref().ok(), &batch_id, &rows)?;
         return Ok(ExitCode::SUCCESS);
     }
     let client = client?;
@@ -142,7 +142,7 @@ fn pay_file(arguments: &Arguments, input_path: &Path, journal_path: &mut PathBuf
     }
     let directories = [input_path.parent(), journal_path.parent(), Some(state_directory)];
     let directories = Vec::from_iter(directories.into_iter().flatten());
-    let id_check = check_journaled_ids(journal_path, &directories, Some(client.get_chain_id()), &batch_id);
+    let id_check = check_journaled_ids(journal_path, &directories, Some(client.get_chain_id()), &batch_id, &rows);
     let id_conflict = id_check.err().map(|error| error.to_string());
     prepare_result_file(&result_path).context("nothing was sent")?;
     let open_journal = if id_conflict.is_some() { Journal::open_without_storing_id } else { Journal::open };

@@ -1,6 +1,7 @@
 //! The state of one run.
 
 use std::collections::BTreeSet;
+use std::path::Path;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -15,7 +16,7 @@ use super::attempt::{Attempt, Resolution};
 use super::batch::{MAX_GENERATIONS, RowId, compute_file_deadline};
 use super::input::PaymentRow;
 use super::journal::{Entry, Journal};
-use super::location::SenderRecord;
+use super::location::{SenderRecord, check_earlier_senders};
 use super::matching::match_attempts;
 use super::numbering::{Pairing, pair_rows};
 use super::other_versions::OtherVersions;
@@ -163,14 +164,25 @@ impl Sender {
         match_attempts(&self.get_rows(), self.journal.lock().get_attempts())
     }
 
-    pub fn build_sender_record(&self) -> Result<SenderRecord> {
-        let state_directory = self.client.get_state_directory().context("the client has no state directory")?;
-        Ok(SenderRecord::new(state_directory, &self.batch_id, &self.get_rows()))
+    fn get_state_directory(&self) -> Result<&Path> {
+        self.client.get_state_directory().context("the client has no state directory")
+    }
+
+    /// For a new batch. Fails if this machine has sent it from other accounts, whose markers no lookup finds.
+    pub fn check_new_senders(&self) -> Result<()> {
+        let state_directory = self.get_state_directory()?;
+        SenderRecord::new(state_directory, &self.batch_id, &self.get_rows()).check_senders()?;
+        match self.arguments.journal {
+            Some(_) => Ok(()),
+            None => check_earlier_senders(state_directory, &self.batch_id, &self.payment_rows),
+        }
     }
 
     /// Records on this machine that the file is a version of the batch. The journal must hold all its rows.
     pub fn save_file_version(&self) -> Result<()> {
-        self.build_sender_record()?.save_senders()?;
+        for build_record in [SenderRecord::new, SenderRecord::from_batch_id] {
+            build_record(self.get_state_directory()?, &self.batch_id, &self.get_rows()).save_senders()?;
+        }
         self.save_labels()?;
         let deadline_ms = compute_file_deadline(&self.get_rows());
         if !self.journal.lock().has_file_version(deadline_ms) {

@@ -59,7 +59,7 @@ impl Sender {
         self.print_earlier_count();
         let candidates = mark_unknown(self.select_payable(candidates, start_height))?;
         if !is_known_batch {
-            mark_unknown(self.build_sender_record()?.check_senders())?;
+            mark_unknown(self.check_new_senders())?;
         }
         let journaled = self.list_unresolved(Attempt::get_order).into_iter().map(|(_, order)| order);
         let orders = Vec::from_iter(journaled.chain(candidates.iter().map(|(order, _)| *order)));
