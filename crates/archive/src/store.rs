@@ -2,6 +2,7 @@
 
 use std::fs::{File, Permissions};
 use std::ops::Range;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 use std::sync::LazyLock;
@@ -112,6 +113,22 @@ async fn share_with_group(directory: &std::path::Path, path: &std::path::Path) -
     Ok(())
 }
 
+/// Writes through a descriptor of `directory`. By its path, a write during an unmount would create it again under the
+/// mount point. Without `/proc`, the descriptor still keeps the mount busy.
+async fn write_file(directory: &std::path::Path, relative_path: &str, bytes: Vec<u8>) -> anyhow::Result<()> {
+    let handle = tokio::fs::File::open(directory).await?;
+    let handle_path = PathBuf::from(format!("/proc/self/fd/{}", handle.as_raw_fd()));
+    let root = if tokio::fs::metadata(&handle_path).await.is_ok() { handle_path } else { directory.into() };
+    let path = root.join(relative_path);
+    let (shared_root, shared_path) = (root.clone(), path.clone());
+    tokio::task::spawn_blocking(move || create_shared_directories(&shared_root, &shared_path)).await??;
+    LocalFileSystem::new().with_fsync(true).put(&Path::from_absolute_path(&path)?, bytes.into()).await?;
+    if let Err(error) = share_with_group(&root, &path).await {
+        tracing::warn!(relative_path, %error, "cannot give the group of archive_store.directory access to an object");
+    }
+    Ok(())
+}
+
 /// Fails if the store denies this user or key, or lacks the bucket. Returns a warning for an outage, in which a node
 /// starts. Writes nothing.
 pub fn check_store_access(config: &ArchiveConfig, chain_id: &Hash) -> anyhow::Result<Option<String>> {
@@ -157,7 +174,7 @@ impl Store {
                 Some(ancestor) => ancestor.canonicalize()?.join(directory.strip_prefix(ancestor)?),
                 None => directory,
             };
-            let backend: Box<dyn ObjectStore> = Box::new(LocalFileSystem::new().with_fsync(true));
+            let backend: Box<dyn ObjectStore> = Box::new(LocalFileSystem::new());
             let objects = PrefixStore::new(backend, Path::from_absolute_path(directory.join(&prefix))?);
             return Ok(Self { objects, prefix, directory: Some(directory), credentials: Vec::new() });
         };
@@ -258,22 +275,19 @@ impl Store {
     /// Returns once the object is durable and has been read back.
     pub fn write_object(&self, name: &str, bytes: Vec<u8>, hash: &Hash) -> ArchiveResult<()> {
         if let Some(directory) = self.directory.clone() {
-            let path = directory.join(&self.prefix).join(name);
-            let creation = RUNTIME.spawn_blocking(move || {
-                create_shared_directories(&directory, &path)
-                    .map_err(|error| ArchiveError::Unavailable(format!("{}: {error}", directory.display())))
+            let relative_path = format!("{}/{name}", self.prefix);
+            // The task outlives a timeout, so that its descriptor is not reused during the write.
+            let task = RUNTIME.spawn(async move {
+                let result = write_file(&directory, &relative_path, bytes).await;
+                result.map_err(|error| ArchiveError::Unavailable(format!("{}: {error:#}", directory.display())))
             });
-            wait_for_future(limit_duration(REQUEST_TIMEOUT, async { creation.await.expect("RUNTIME never stops") }))?;
-        }
-        match wait_for_future(self.send_request(name, self.objects.put(&name.into(), bytes.into()))) {
-            Err(ArchiveError::Damaged(_)) => return Err(ArchiveError::Unavailable("the bucket does not exist".into())),
-            result => drop(result?),
-        }
-        if let Some(directory) = &self.directory {
-            let path = directory.join(&self.prefix).join(name);
-            let share = async { Ok(share_with_group(directory, &path).await) };
-            if let Err(error) = wait_for_future(limit_duration(REQUEST_TIMEOUT, share))? {
-                tracing::warn!(name, %error, "cannot give the group of archive_store.directory access to an object");
+            wait_for_future(limit_duration(REQUEST_TIMEOUT, async { task.await.expect("RUNTIME never stops") }))?;
+        } else {
+            match wait_for_future(self.send_request(name, self.objects.put(&name.into(), bytes.into()))) {
+                Err(ArchiveError::Damaged(_)) => {
+                    return Err(ArchiveError::Unavailable("the bucket does not exist".into()));
+                }
+                result => drop(result?),
             }
         }
         self.verify_object(name, hash).map(drop)
@@ -303,6 +317,27 @@ mod tests {
     use object_store::ClientConfigKey;
 
     use super::*;
+
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn test_bug_1138_write_never_creates_an_absent_directory() {
+        let root = tempfile::tempdir().unwrap();
+        let (directory, unmounted) = (root.path().join("store"), root.path().join("unmounted"));
+        std::fs::create_dir(&directory).unwrap();
+        let config = ArchiveConfig { directory: Some(directory.clone()), ..ArchiveConfig::default() };
+        let store = Store::open(&config, &Hash::ZERO).unwrap();
+        // The delays move the rename across the steps of a write.
+        for delay_us in (0..2000).step_by(4) {
+            std::thread::scope(|scope| {
+                scope.spawn(|| store.write_object(&format!("blocks/{delay_us}/pack"), Vec::new(), &compute_hash(&[])));
+                std::thread::sleep(Duration::from_micros(delay_us));
+                std::fs::rename(&directory, &unmounted).unwrap();
+            });
+            assert!(!directory.exists(), "the write created the directory, with delay_us = {delay_us}");
+            std::fs::rename(&unmounted, &directory).unwrap();
+        }
+        store.write_object("blocks/pack", Vec::new(), &compute_hash(&[])).unwrap();
+    }
 
     #[test]
     fn client_of_an_https_endpoint_does_not_allow_http() {
