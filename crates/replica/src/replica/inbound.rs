@@ -73,7 +73,12 @@ impl Replica {
         if let Some((height, round, signer)) = message.get_signed_slot() {
             match &message {
                 Message::Vote { vote, .. } if Some(signer) == self.context.validator => {
-                    return self.observe_own_vote(vote.clone());
+                    // F6: an observer may run on the abandoned branch, whose votes would make the signer abstain.
+                    let fork_height = self.context.settings.resolved_fork_height;
+                    if sender.is_some() || fork_height == 0 || height > fork_height.saturating_add(1) {
+                        self.observe_own_vote(vote.clone());
+                    }
+                    return;
                 }
                 Message::Vote { vote, .. } if Some(signer) == sender => self.context.peers.record_vote(vote),
                 _ => {}
