@@ -19,7 +19,9 @@ use tokio::task::spawn_blocking;
 
 use self::later_validators::watch_later_validators;
 use self::trust::{StartingPoint, confirm_stored_history, establish_trust};
-pub use self::trust::{clear_emptied_marker, has_unconfirmed_header, read_kept_head_height};
+pub use self::trust::{
+    clear_emptied_marker, forget_trusted_header_child, has_unconfirmed_header, read_kept_head_height,
+};
 use crate::inbox::Input;
 use crate::node::Node;
 

@@ -183,6 +183,10 @@ impl Replica {
         Recovery::check_rejoin(&self.context, rejoin)
     }
 
+    pub fn set_trusted_height(&mut self, height: Option<qledger_types::Height>) {
+        self.context.settings.trusted_height = height;
+    }
+
     /// F8: a rejoin does not replace the proof that the tip is the kept branch's head.
     pub fn check_kept_head(&self) -> Result<(), String> {
         if self.recovery.may_lack_kept_blocks(&self.context) {

@@ -123,6 +123,11 @@ async fn answer_request(node: &Arc<Node>, request: AdminRequest) -> Result<Admin
             if let Some(description) = describe_later_block(node, &tip, false).await {
                 return Ok(AdminReply::Behind(description));
             }
+            let shared_node = node.clone();
+            node.inbox.send_control(Input::Call(Box::new(move |session| {
+                session.replica.set_trusted_height(shared_node.config.trusted_header.map(|trusted| trusted.height));
+                crate::state_sync::forget_trusted_header_child(&shared_node)
+            })));
             if let Err(error) = submit_events(node, |replica| replica.check_kept_head().map(|()| Vec::new())).await {
                 return Ok(AdminReply::Behind(error.to_string()));
             }

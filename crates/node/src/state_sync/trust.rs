@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use qledger_archive::ArchiveError;
 use qledger_quorum::verify_finality;
 use qledger_storage::{
     Archive, Ledger, RemoteHistory, SEGMENT_HEIGHTS, Snapshot, StorageError, read_stored_transitions,
@@ -108,6 +109,11 @@ pub async fn search_trusted_header_child(node: &Arc<Node>, ledger: &Ledger) -> R
         tokio::time::sleep(RETRY_INTERVAL).await;
     }
     Ok(())
+}
+
+/// After `node rejoin`, by which the operator abandons the blocks that no connected peer proves (C20).
+pub fn forget_trusted_header_child(node: &Node) -> Result<()> {
+    if node.is_emptied() { write_marker(node, EMPTIED_FILE_NAME, &"") } else { Ok(()) }
 }
 
 /// The height of `trusted_header`, unless a peer has proved its child to this emptied node.
@@ -432,16 +438,23 @@ async fn is_confirmed(node: &Node, header: &Header, snapshot: &Snapshot, members
     }
 }
 
-/// Peers serve no archived header.
+/// Peers serve no archived header. Waits during an outage of the store, which proves no conflict.
 async fn has_archived_link(node: &Node, header: &Header, descendant: TrustedHeader) -> bool {
     let Some(archive) = node.archive.as_ref().filter(|_| descendant.height > header.height) else { return false };
     tracing::info!(header.height, %descendant, "reading the archive store to link the stored history to the synced state");
-    let (history, chain_id, header) = (Arc::clone(&archive.history), node.chain_id, header.clone());
-    let search = tokio::task::spawn_blocking(move || {
-        let result = history.has_uploaded_chain(chain_id, &header, descendant);
-        result.inspect_err(|error| tracing::error!(%error, "cannot read the archive store"))
-    });
-    matches!(search.await, Ok(Ok(true)))
+    loop {
+        let (history, chain_id, header) = (Arc::clone(&archive.history), node.chain_id, header.clone());
+        let search = tokio::task::spawn_blocking(move || {
+            let result = history.has_uploaded_chain(chain_id, &header, descendant);
+            result.inspect_err(|error| tracing::error!(%error, "cannot read the archive store"))
+        });
+        match search.await {
+            Ok(Err(error)) if matches!(error.downcast_ref(), Some(ArchiveError::Unavailable(_))) => {
+                tokio::time::sleep(WARNING_INTERVAL).await;
+            }
+            result => return matches!(result, Ok(Ok(true))),
+        }
+    }
 }
 
 /// F7: a validator that still runs on the abandoned branch must neither replace the state of `ledger` nor stop the node.

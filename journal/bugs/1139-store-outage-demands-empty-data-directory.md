@@ -1,0 +1,14 @@
+# Bug 1139: an outage of the store makes a node exit and ask for an empty `data_dir`
+
+A model tester found it on d050194c, as a remaining case of bug 999.
+
+**How it showed** (measured by the tester, 2 of 2 runs). After a restore of all validators, one was down until the others had archived its newest block. It started while its store was unavailable, and exited after about 20 s.
+With the store back, the same directory voted.
+
+**Cause.** `has_archived_link` took an error of the store for a missing link.
+
+**Fix.** It logs the outage and retries every 5 s. A confirmation by a third of the stake still ends the wait.
+
+**Cost** (counted). Each retry reads the chain again from its top.
+
+**Test.** `testing/regressions/test_bug_1139_*` (extended).
