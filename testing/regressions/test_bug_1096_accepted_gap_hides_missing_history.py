@@ -96,6 +96,11 @@ def test_bug_1096_late_joiner_reports_a_gap_only_from_its_first_required_height(
         cluster.start_nodes(*cluster.indexes, environment=environment)
         cluster.wait_until_voting(*cluster.indexes)
         advance_clock_until_pruned(cluster, offset_path, cluster.indexes, 1)
+        # Further pruning would race with the joiner's backfill of the last day's payment ids.
+        cluster.stop_processes(*cluster.indexes)
+        cluster.configure_nodes({"storage.retain_heights": None})
+        cluster.start_nodes(*cluster.indexes, environment=environment)
+        cluster.wait_until_voting(*cluster.indexes)
         join_height = cluster.get_height(0)
         cluster.start_nodes(OBSERVER_INDEX, environment=environment)
         wait_for_value(lambda: cluster.get_metric(OBSERVER_INDEX, "archive_uploaded_height") >= join_height)
