@@ -21,4 +21,3 @@ If no listed node serves or contradicts the block, both libraries accept the rec
 ## Open
 
 A client without a record, or whose stored head no node serves either, still fails. The nodes then give the same answers as in bug 1100, where they are on another branch, so accepting them would restore that bug.
-So does a trusted header of a retired epoch, whose heads no survey compares.

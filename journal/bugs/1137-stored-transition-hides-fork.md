@@ -9,8 +9,6 @@ The next process reads from an intact node of the other branch, and reports no c
 
 **Fix.** With [bug 1129](1129-failed-survey-hides-fork.md), both libraries store the previous head as uncompared before they replace it, and later surveys compare it (K3).
 
-**Limit.** No survey compares a head whose epoch the other branch's transitions have retired (K5).
-
 **Cost** (counted). One synced file after such a timeout.
 
 **Test.** `test_bug_1137_*` in `testing/regressions`.

@@ -167,8 +167,9 @@ impl Client {
                 None => false,
             };
             Box::pin(self.survey_nodes(is_local)).await?;
+            // The record describes the nodes' branch only if every head since then was compared with a later one.
             if let Some(trusted) = trusted_header.filter(|_| is_in_outage)
-                && !self.is_compared_since(trusted.height)?
+                && self.state.load_uncompared_records()?.range(trusted.height..).next().is_some()
             {
                 Box::pin(self.fetch_trusted_header(trusted)).await?;
             }
@@ -236,12 +237,6 @@ impl Client {
         Ok(())
     }
 
-    /// Whether each former head from `height` on was compared with a later one. Surveys skip those of retired epochs.
-    fn is_compared_since(&self, height: Height) -> Result<bool, ClientError> {
-        let is_retired = height < self.state.chain.lock().get_first_trusted_height();
-        Ok(!is_retired && self.state.load_uncompared_records()?.range(height..).next().is_none())
-    }
-
     fn is_head_epoch_end(&self) -> bool {
         let chain = self.state.chain.lock();
         chain.list_epoch_ends().last().is_some_and(|(height, _)| height == chain.get_head().height)
@@ -287,8 +282,9 @@ impl Client {
         let first_height = self.state.chain.lock().get_first_trusted_height().max(1);
         // The header at this height was already compared with its child.
         let parent_height = highest.saturating_sub(1);
-        let heights = tips.iter().map(|(_, height)| *height).chain(records.keys().copied());
-        let heights = &BTreeSet::from_iter(heights.filter(|height| (first_height..parent_height).contains(height)));
+        let heights = tips.iter().map(|(_, height)| *height).filter(|height| *height >= first_height);
+        let heights =
+            &BTreeSet::from_iter(heights.chain(records.keys().copied()).filter(|height| *height < parent_height));
         if heights.is_empty() {
             return Ok(());
         }
@@ -337,8 +333,14 @@ impl Client {
             Ok(certified) => certified,
             Err(error) => return BlockAnswer::from_error(error),
         };
-        self.verify_header(node, &certified).await?;
+        // A block of retired keys is not cached, because that needs a hash chain (K5).
+        if height >= self.state.chain.lock().get_first_trusted_height() {
+            self.verify_header(node, &certified).await?;
+        }
         if let Some(known) = known.filter(|known| known.certificate.value != certified.certificate.value) {
+            if !self.state.chain.lock().has_valid_certificate(&certified) {
+                return Err(node.reject_response(format!("block {height} has no valid certificate")));
+            }
             let error = self.reject_proof(node, ProofError::from_conflict(known, &certified));
             // The conflict's file replaces the record, so that removing that file resolves the conflict (K7).
             if self.state.has_conflict_file() {

@@ -173,7 +173,9 @@ class Session:
             trusted = self._trusted_header if self._survey_time is None else None
             answer = self._check_trusted_header(*trusted, deadline) if trusted else None
             self._survey_nodes(is_local, deadline)
-            if trusted and answer == BlockAnswer.UNAVAILABLE and not self._is_compared_since(trusted[0]):
+            # The record describes the nodes' branch only if every head since then was compared with a later one.
+            is_in_outage = answer == BlockAnswer.UNAVAILABLE
+            if trusted and is_in_outage and max(self.state.load_uncompared_records(), default=0) >= trusted[0]:
                 self._fetch_trusted_header(*trusted, deadline)
             self._survey_time = time.monotonic()
             return True
@@ -182,11 +184,6 @@ class Session:
                 self._survey_lock.release()
             except RuntimeError:
                 pass
-
-    def _is_compared_since(self, height: int) -> bool:
-        """Whether each former head from `height` on was compared with a later one. Surveys skip retired epochs."""
-        is_retired = height < self.chain.get_first_trusted_height()
-        return not is_retired and all(item < height for item in self.state.load_uncompared_records())
 
     def _survey_nodes(self, is_local: bool, deadline: float) -> None:
         """Verify the latest header of each listed node, so that one honest node reveals every membership change."""
@@ -242,7 +239,8 @@ class Session:
         first_url = max(tip_heights, key=tip_heights.__getitem__)
         # The header at `parent_height` was already compared with its child.
         first_height, parent_height = max(1, self.chain.get_first_trusted_height()), tip_heights[first_url] - 1
-        heights = sorted(item for item in {*records, *tip_heights.values()} if first_height <= item < parent_height)
+        candidates = {*records, *(height for height in tip_heights.values() if height >= first_height)}
+        heights = sorted(height for height in candidates if height < parent_height)
         if not heights:
             return
 
@@ -270,9 +268,12 @@ class Session:
         """Compare the node's block with the cached headers, and with the former head of that height in `records`."""
         if isinstance(certified := fetch_old_block(node, height), BlockAnswer):
             return certified
-        with self.state.guard_conflicts():
-            self.headers.verify_header(node, certified)
-        if height in records:
+        # A block of retired keys is not cached, because that needs a hash chain (K5).
+        if height >= self.chain.get_first_trusted_height():
+            with self.state.guard_conflicts():
+                self.headers.verify_header(node, certified)
+        if height in records and records[height].certified.certificate.value != certified.certificate.value:
+            self.chain.verify_header(certified.header, certified.certificate)
             try:
                 with self.state.guard_conflicts():
                     check_same_block(records[height].certified, certified)

@@ -331,3 +331,12 @@ def test_bug_1077_outage_hides_no_branch_that_has_retired_the_stored_head(networ
 
     with pytest.raises(UnavailableError, match="archive is unavailable"):
         network.create_client(handle_request, trusted_header=trusted_header, timeout_s=3).get_account(0)
+
+
+def test_bug_1148_key_rotation_hides_no_fork(network: Network) -> None:
+    network.chain.append_block([network.chain.sign_transfer()])
+    network.create_client(network.honest_handler).get_account(0)
+    forked_chain = append_blocks(MockChain(), 4)
+    forked_chain.rotate_keys()
+    with pytest.raises(ConflictError):
+        network.create_client(append_blocks(forked_chain, 3).handle_request).get_account(0)

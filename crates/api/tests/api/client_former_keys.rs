@@ -177,3 +177,13 @@ async fn test_bug_904_trusted_header_of_replaced_keys_needs_one_node() {
         }
     }
 }
+
+#[tokio::test]
+async fn test_bug_1148_key_rotation_hides_no_fork() {
+    let (node, forked, directory) = (TestNode::new(), start_rotated_node(3).await, TempDir::new().unwrap());
+    node.finalize_block(&[node.sign_transfer(1, 2, 5)], Vec::new()).await;
+    open_client(&node, &[&node.serve_api().await], &directory, LONG_WAIT).unwrap().get_account(1).await.unwrap();
+    let client = open_client(&node, &[&forked.serve_api().await], &directory, LONG_WAIT).unwrap();
+    let error = client.get_account(1).await.unwrap_err();
+    assert!(error.to_string().starts_with("CONFLICT"), "{error}");
+}
