@@ -6,7 +6,7 @@ A model found it by reading, during the fix of [bug 1108](1108-one-pruned-node-h
 
 **Cause.** The survey skipped the heights of retired epochs, because caching such a block needs a hash chain (K5).
 
-**Fix.** Both libraries compare that block with the former head directly, and do not cache it. Another block with a valid certificate is a conflict (K7).
+**Fix.** Both libraries compare that block with the former head directly, and do not cache it. Another block with a valid certificate is a conflict (K7). The head must still be valid: a transition can end its epoch below a head that a failed survey left in memory.
 
 **Cost** (counted). One request in the first survey after a retirement.
 

@@ -207,8 +207,7 @@ impl Client {
                 .list_indexes(0)
                 .all(|index| record.pruned_urls.contains(self.node_set.get_node(index).get_url()))
         };
-        records
-            .retain(|_, record| !is_pruned(record) && self.state.chain.lock().has_valid_certificate(&record.certified));
+        records.retain(|_, record| !is_pruned(record));
         for head in previous_heads.iter().flatten() {
             records.entry(head.header.height).or_insert_with(|| UncomparedRecord::new(head));
         }
@@ -337,8 +336,12 @@ impl Client {
         if height >= self.state.chain.lock().get_first_trusted_height() {
             self.verify_header(node, &certified).await?;
         }
-        if let Some(known) = known.filter(|known| known.certificate.value != certified.certificate.value) {
-            if !self.state.chain.lock().has_valid_certificate(&certified) {
+        // A transition may have ended the epoch of a head on which no answer has relied.
+        let is_valid = |certified: &CertifiedHeader| self.state.chain.lock().has_valid_certificate(certified);
+        if let Some(known) =
+            known.filter(|known| known.certificate.value != certified.certificate.value && is_valid(known))
+        {
+            if !is_valid(&certified) {
                 return Err(node.reject_response(format!("block {height} has no valid certificate")));
             }
             let error = self.reject_proof(node, ProofError::from_conflict(known, &certified));

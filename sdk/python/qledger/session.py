@@ -192,7 +192,7 @@ class Session:
         records = {
             height: record
             for height, record in self.state.load_uncompared_records().items()
-            if not record.pruned_urls.issuperset(self.nodes.urls) and self.chain.has_valid_certificate(record.certified)
+            if not record.pruned_urls.issuperset(self.nodes.urls)
         }
         for former in filter(None, (previous_head, self.chain.uncompared_head)):
             records.setdefault(former.header.height, UncomparedRecord(STATE_VERSION, former, set()))
@@ -272,14 +272,16 @@ class Session:
         if height >= self.chain.get_first_trusted_height():
             with self.state.guard_conflicts():
                 self.headers.verify_header(node, certified)
-        if height in records and records[height].certified.certificate.value != certified.certificate.value:
+        known = records[height].certified if height in records else certified
+        # A transition may have ended the epoch of a head on which no answer has relied.
+        if known.certificate.value != certified.certificate.value and self.chain.has_valid_certificate(known):
             self.chain.verify_header(certified.header, certified.certificate)
             try:
                 with self.state.guard_conflicts():
-                    check_same_block(records[height].certified, certified)
+                    check_same_block(known, certified)
             except ConflictError as error:
                 # The conflict's file replaces the record, so that removing that file resolves the conflict (K7).
-                if error.path and records[height].certified in error.certified_headers:
+                if error.path and known in error.certified_headers:
                     self.state.remove_uncompared_record(height)
                 raise
         return BlockAnswer.SERVED

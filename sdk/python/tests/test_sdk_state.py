@@ -8,6 +8,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -340,3 +341,22 @@ def test_bug_1148_key_rotation_hides_no_fork(network: Network) -> None:
     forked_chain.rotate_keys()
     with pytest.raises(ConflictError):
         network.create_client(append_blocks(forked_chain, 3).handle_request).get_account(0)
+
+
+def test_bug_1148_discarded_head_of_a_failed_survey_is_no_conflict(network: Network) -> None:
+    """The first survey verifies block 6 of former keys, and fails at the comparison of the lower tip."""
+    forged_chain, lagging_chain, is_recovered = append_blocks(MockChain(), 6), append_blocks(MockChain(), 1), False
+    append_blocks(network.chain, 1).rotate_keys()
+    append_blocks(network.chain, 8)
+
+    def handle_request(chain: MockChain, request: Request) -> object:
+        if is_recovered:
+            return network.honest_handler(request)
+        return chain.handle_request(request) if request.path == "blocks/latest" else HttpResponse(502, b"")
+
+    handlers = [partial(handle_request, chain) for chain in (forged_chain, lagging_chain)]
+    client = network.create_client(*handlers, timeout_s=5)
+    with pytest.raises(UnavailableError):
+        client.get_account(0)
+    is_recovered = True
+    assert client.get_account(0).height == 10
