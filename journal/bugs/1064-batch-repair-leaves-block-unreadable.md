@@ -20,7 +20,7 @@ The last rule replaces the sampling. It also finds the blocks that an earlier re
 
 **Options** (by reading). Dropping the block after any damage to a batch would lose intact receipts if no peer has them. Rewriting it without derived receipts would not cover existing directories.
 
-**Not changed** (by reading). Damage that the start or a commit finds in a finalized batch stays in the manifest until the next read or scrub pass, which repairs both parts ([bug 1142](1142-damage-found-at-start-is-not-repaired.md)).
+[Bug 1142](1142-damage-found-at-start-is-not-repaired.md) covers damage that the start or a commit finds.
 
 **Tests.** `test_bug_1064_*` in `crates/storage/tests`. Both failed without the fix.
 

@@ -1,4 +1,4 @@
-# Bug 1142 (open): a damaged batch that the start reports is not fetched again
+# Bug 1142: a damaged batch that the start reports is not fetched again
 
 It is the remaining case of [bug 1064](1064-batch-repair-leaves-block-unreadable.md). A model tester reproduced it. 04284e4 has it too.
 
@@ -7,7 +7,15 @@ When the peers stopped 25 s later, the node answered 410 for that block's transa
 The test lowers the scrub's rate. A pass over a long history takes up to a day, in which pruning peers can delete the other copies.
 
 **Cause** (by reading). The start drops the batch from its log's index, but does not change the manifest of the block that finalized it.
+A commit that finds a damaged batch does the same, because it builds the manifest before it reads the batches.
 
-**Why it is open.** No fix was tried. That a commit leaves such damage too is known only by reading.
+**Fix.** If the start finds damage in the batch log, the scrub first verifies every batch that a manifest locates in the segments that the start read, newest block first, and without its rate limit.
+A commit verifies its block's batches if the log has dropped one of them.
 
-**Test.** `test_bug_1142_*` in `testing/regressions` (extended), which is expected to fail without a read.
+**Options** (by reading). A search by lane and sequence would miss a damaged record header, which has neither. Verifying before the ledger opens would delay the start by the length of the history.
+
+**Cost** (counted). After such a start, one background read of every manifest and of those segments. The damage is counted a second time. Each commit looks up its batches once more in memory.
+
+**Limit** (by reading). The finding is not durable. If the node stops again before it has reached the block, the damage is left to a read or the scrub, like damage that no start has found.
+
+**Tests.** `test_bug_1142_*` in `testing/regressions` (extended) for the start, and in `crates/storage/tests/ledger` for the commit.

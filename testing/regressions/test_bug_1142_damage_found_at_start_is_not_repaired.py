@@ -8,14 +8,14 @@ from cluster import Cluster
 from cluster_clients import open_account, settle_transactions
 from polling import poll_until, wait_for_value
 from process_faults import flip_bit
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 DAMAGED_NODE, PEERS = 3, (0, 1, 2)
 LIFETIME_BLOCKS, SIGNATURE_BYTES, REPAIR_TIMEOUT_S = 40, 64, 20
 
 
 @pytest.mark.extended("takes about a minute")
-@pytest.mark.parametrize("is_read", [True, pytest.param(False, marks=mark_known_bug(1142))])
+@pytest.mark.parametrize("is_read", [True, False])
 def test_bug_1142_batch_is_repaired_after_the_start_reports_its_damage(is_read):
     with Cluster(f"--max-lifetime-ms={LIFETIME_BLOCKS * 200}", interval_ms=200) as cluster:
         # The low rate stands for a long history, in which the scrub needs hours to reach a block.

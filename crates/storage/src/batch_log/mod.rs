@@ -6,8 +6,10 @@
 pub mod segment;
 
 use std::collections::{BTreeMap, HashMap};
+use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use crossbeam_channel::{Receiver, Sender};
 use parking_lot::{Condvar, Mutex};
@@ -93,6 +95,8 @@ impl Catalog {
 pub struct BatchLog {
     directory: PathBuf,
     segment_bytes: u64,
+    /// The segments that the start read, if it found damage in any of them. Otherwise empty.
+    pub suspect_segments: Range<u64>,
     monitor: Arc<Monitor>,
     catalog: Mutex<Catalog>,
     space_available: Condvar,
@@ -129,6 +133,8 @@ impl BatchLog {
         let next_segment = segments.last().map_or(0, |last| last + 1).max(first_segment);
         segments.retain(|segment| *segment >= first_segment);
         let lane_tips = &tip.registry.progress.lane_tips;
+        let get_damage_count = || monitor.counters.damage_count.load(Ordering::Relaxed);
+        let initial_damage_count = get_damage_count();
         let recovered: Vec<_> = std::thread::scope(|scope| {
             let recover_segment = |number: &u64| {
                 segment::recover_segment(&directory, *number, segments.last() == Some(number), lane_tips, &monitor)
@@ -139,6 +145,8 @@ impl BatchLog {
                 .collect();
             handles.into_iter().flat_map(join_scoped).collect::<Result<_>>()
         })?;
+        let suspect_segments =
+            if get_damage_count() > initial_damage_count { first_segment..next_segment } else { 0..0 };
         let mut catalog = Catalog {
             entries: HashMap::new(),
             unfinalized_counts: BTreeMap::new(),
@@ -165,7 +173,16 @@ impl BatchLog {
         }
         let (sender, receiver) = crossbeam_channel::unbounded();
         let (segment_bytes, catalog) = (settings.batch_segment_bytes, Mutex::new(catalog));
-        Ok(Self { directory, segment_bytes, monitor, catalog, space_available: Condvar::new(), sender, receiver })
+        Ok(Self {
+            directory,
+            segment_bytes,
+            suspect_segments,
+            monitor,
+            catalog,
+            space_available: Condvar::new(),
+            sender,
+            receiver,
+        })
     }
 
     /// The batches beyond `lane_tips` that were found at start. Empty after the first `store_batch`.

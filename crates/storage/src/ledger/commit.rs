@@ -230,6 +230,10 @@ impl Committer {
             Ok::<_, StorageError>(manifest)
         })?;
         applied?;
+        // Encoding the outputs drops a damaged batch from the log after the manifest has located it.
+        if manifest.list_located().any(|(hash, _)| shared.batches.locate_batch(hash).is_none()) {
+            shared.verify_batches(height)?;
+        }
         shared.batches.retire_batches(manifest.list_located().map(|(hash, _)| hash), &head.tip);
 
         self.checkpointer.record_commit(&self.shared, head, receipts.len())

@@ -3,6 +3,7 @@
 
 use std::collections::BTreeSet;
 use std::iter;
+use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -15,6 +16,7 @@ use super::Shared;
 use crate::block_log::{SEGMENT_HEIGHTS, compute_segment_start};
 use crate::checkpoints::{KEPT_CHECKPOINT_COUNT, ServedCheckpoint};
 use crate::error::{Result, StorageError};
+use crate::manifest::Manifest;
 use crate::parity::count_segments;
 
 /// Charged for a smaller step, which bounds the rate of system calls.
@@ -30,6 +32,7 @@ const PASS_BUILDERS: [fn(&Shared) -> Pass<'_>; 3] =
 impl Shared {
     /// Runs until `stop_requests` yields a message.
     pub(super) fn run_scrub(&self, stop_requests: Receiver<()>) -> Result<()> {
+        self.verify_batch_segments(&self.batches.suspect_segments)?;
         let (settings, monitor) = (&self.stores.options.settings, &self.stores.monitor);
         let interval = Duration::from_millis(settings.scrub_interval_ms);
         let mut passes = PASS_BUILDERS.map(|build_pass| (Instant::now() + interval, build_pass, None));
@@ -39,24 +42,51 @@ impl Shared {
             if stop_requests.recv_deadline(*deadline) != Err(RecvTimeoutError::Timeout) || monitor.is_stopping() {
                 return Ok(());
             }
-            let byte_count = match pass.get_or_insert_with(|| build_pass(self)).next() {
-                None => {
-                    (*deadline, *pass) = (Instant::now() + interval, None);
-                    continue;
-                }
-                Some(Ok(byte_count)) => byte_count,
-                Some(Err(error @ StorageError::Write { .. })) => return Err(error),
-                Some(Err(StorageError::Stopped(_))) => return Ok(()),
-                Some(Err(error)) => {
-                    monitor.report_damage(&error);
-                    0
-                }
+            let Some(step) = pass.get_or_insert_with(|| build_pass(self)).next() else {
+                (*deadline, *pass) = (Instant::now() + interval, None);
+                continue;
             };
+            let Some(byte_count) = self.check_step(step)? else { return Ok(()) };
             monitor.counters.scrubbed_bytes.fetch_add(byte_count, Ordering::Relaxed);
             let charged_bytes = byte_count.max(MIN_STEP_BYTES) * PASS_BUILDERS.len() as u64;
             *deadline =
                 Instant::now() + Duration::from_secs_f64(charged_bytes as f64 / settings.scrub_bytes_per_second as f64);
         }
+    }
+
+    /// Returns `None` once the ledger has stopped. Only a write error is fatal.
+    fn check_step<T: Default>(&self, step: Result<T>) -> Result<Option<T>> {
+        match step {
+            Ok(value) => Ok(Some(value)),
+            Err(error @ StorageError::Write { .. }) => Err(error),
+            Err(StorageError::Stopped(_)) => Ok(None),
+            Err(error) => {
+                self.stores.monitor.report_damage(&error);
+                Ok(Some(T::default()))
+            }
+        }
+    }
+
+    /// Lists the damaged batches of `segments` as missing. It ignores the rate, because peers may prune the other
+    /// copies. Backfill stores batches of any height in the newest segment, so it reads every manifest.
+    fn verify_batch_segments(&self, segments: &Range<u64>) -> Result<()> {
+        if segments.is_empty() {
+            return Ok(());
+        }
+        for height in self.list_readable_heights(self.get_height()).into_iter().flatten().rev() {
+            let step = self.stores.blocks.read_manifest(height).and_then(|manifest| {
+                let located = manifest.iter().flat_map(Manifest::list_located);
+                self.read_located_batches(
+                    height,
+                    located.filter(|(_, location)| segments.contains(&location.segment)),
+                    drop,
+                )
+            });
+            if self.check_step(step)?.is_none() || self.stores.monitor.is_stopping() {
+                break;
+            }
+        }
+        Ok(())
     }
 
     /// Evicts no page, because that would delay commits. What is cached is what reads return.

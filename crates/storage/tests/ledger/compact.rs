@@ -243,6 +243,21 @@ fn test_bug_1064_any_read_of_a_damaged_transaction_repairs_the_batch_and_the_blo
 }
 
 #[test]
+fn test_bug_1142_a_batch_whose_commit_finds_it_damaged_is_listed_as_missing() {
+    let (chain, mut node) = (build_chain(&[300, 300]), Node::new());
+    (node.settings.batch_cache_bytes, node.settings.scrub_interval_ms) = (0, 3_600_000);
+    let (ledger, block) = (node.open_ledger(&chain), chain.get_block(1));
+    block.batches.iter().for_each(|batch| ledger.store_batch(Arc::clone(batch)));
+    ledger.sync_batches(1);
+    node.wait_for_event(StorageEvent::BatchesSynced { ordinal: 1 });
+    damage_pattern(&node.list_files("batches")[0], &block.batches[2].get_transactions()[82].signature.0);
+    node.commit_blocks(&ledger, &chain, 1..=2);
+    assert!(ledger.list_incomplete_heights().contains(&1));
+    ledger.insert_batches(1, &block.batches).unwrap();
+    assert_eq!(ledger.read_block_batches(1).unwrap().as_ref(), Some(&block.batches));
+}
+
+#[test]
 fn test_bug_1099_a_replaced_record_does_not_restore_a_damaged_block() {
     let (chain, node) = (build_chain(&[300, 300]), Node::new());
     let damage_transaction = |height| {
