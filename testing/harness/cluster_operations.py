@@ -66,6 +66,21 @@ def configure_remote_signer(cluster: Cluster, address: str, *indexes: int, valid
     return command
 
 
+# For `wrap_tree_executor`. Forwards the handshake to the real executor, and exits at the first import.
+FAILING_IMPORT_SOURCE = """
+import struct, subprocess, sys
+IMPORT_FRAME_TYPE = 2
+child = subprocess.Popen([sys.argv[1]], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+while (header := sys.stdin.buffer.read(9)) and header[0] != IMPORT_FRAME_TYPE:
+    child.stdin.write(header + sys.stdin.buffer.read(struct.unpack("<BQ", header)[1]))
+    child.stdin.flush()
+    header = child.stdout.read(9)
+    sys.stdout.buffer.write(header + child.stdout.read(struct.unpack("<BQ", header)[1]))
+    sys.stdout.buffer.flush()
+sys.exit(1)
+"""
+
+
 def wrap_tree_executor(cluster: Cluster, source: str, indexes: Iterable[int] = (3,)) -> Path:
     """Make the nodes run the Python script `source`, whose argument is the real executor. Return the script's path."""
     path = cluster.directory / "wrapper/executor.py"

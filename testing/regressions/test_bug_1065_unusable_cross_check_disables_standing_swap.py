@@ -5,24 +5,10 @@ import tomllib
 import pytest
 
 from cluster import Cluster
-from cluster_operations import wrap_tree_executor
+from cluster_operations import FAILING_IMPORT_SOURCE, wrap_tree_executor
 from devnet_process import find_program
 from polling import poll_until
 from regression import check_regression
-
-# Forwards the handshake to the real executor, and exits at the first import.
-WRAPPER_SOURCE = """
-import struct, subprocess, sys
-IMPORT_FRAME_TYPE = 2
-child = subprocess.Popen([sys.argv[1]], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
-while (header := sys.stdin.buffer.read(9)) and header[0] != IMPORT_FRAME_TYPE:
-    child.stdin.write(header + sys.stdin.buffer.read(struct.unpack("<BQ", header)[1]))
-    child.stdin.flush()
-    header = child.stdout.read(9)
-    sys.stdout.buffer.write(header + child.stdout.read(struct.unpack("<BQ", header)[1]))
-    sys.stdout.buffer.flush()
-sys.exit(1)
-"""
 
 
 def configure_standing_swap(cluster: Cluster, index: int) -> None:
@@ -47,7 +33,7 @@ def test_bug_1065_1112_standing_swaps_end_a_dispute_without_the_preferred_progra
             cluster.configure_nodes({f"executors.{name}.path": path for name, path in programs.items()}, index)
             configure_standing_swap(cluster, index)
         if failing_step == "import":
-            wrap_tree_executor(cluster, WRAPPER_SOURCE, flat_indexes)
+            wrap_tree_executor(cluster, FAILING_IMPORT_SOURCE, flat_indexes)
         cluster.start_network()
         # Q1 then needs three of the other four.
         cluster.stop_processes(flat_indexes.pop())

@@ -201,7 +201,7 @@ async fn swap_executor(
         .and_then(|id| names.get(usize::from(id)).map(|name| (id, name.clone(), node.programs.get_program(name))));
     let mut events = Vec::new();
     // A program that cannot execute the next block must not replace one that works.
-    for (implementation, name, program) in replaced.clone().into_iter().chain(target) {
+    for (implementation, name, program) in replaced.clone().into_iter().chain(target.clone()) {
         let (node, membership) = (node.clone(), status.membership.clone());
         let check = move || {
             node.config.check_private_paths(&program)?;
@@ -213,6 +213,11 @@ async fn swap_executor(
     let shared_node = node.clone();
     submit_events(node, move |replica| {
         declaration.iter().try_for_each(|declaration| replica.check_declaration(declaration))?;
+        if let Some((_, name, _)) = target.filter(|(id, ..)| replica.is_cross_check_failing(*id)) {
+            return Err(format!(
+                "the node cannot run {name}: it keeps failing as a cross-check. Its log has the cause"
+            ));
+        }
         if let Some((id, name, program)) = replaced {
             shared_node.programs.replace_program(&name, program).map_err(|error| format!("{error:#}"))?;
             events.push(Event::ProgramReplaced(id));

@@ -148,8 +148,13 @@ impl Executors {
     }
 
     /// The cross-checks with at least `PERSISTENT_FAILURE_COUNT` failures since their last result.
+    pub fn list_failed_cross_checks(&self) -> impl Iterator<Item = ImplementationId> {
+        let failed = self.list_cross_checks().filter(|process| process.failure_count >= PERSISTENT_FAILURE_COUNT);
+        failed.map(|process| process.id.implementation)
+    }
+
     pub fn count_failed_cross_checks(&self) -> usize {
-        self.list_cross_checks().filter(|process| process.failure_count >= PERSISTENT_FAILURE_COUNT).count()
+        self.list_failed_cross_checks().count()
     }
 
     /// A round on `block_hash` has lacked only Q3.

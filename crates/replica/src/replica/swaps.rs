@@ -1,7 +1,7 @@
 //! Applies the own operator's declarations, and relays those of other validators (SW3).
 
 use qledger_quorum::verify_declaration;
-use qledger_types::{Declaration, Message, Operation, Signed, SwapState};
+use qledger_types::{Declaration, ImplementationId, Message, Operation, Signed, SwapState};
 
 use super::Replica;
 
@@ -25,6 +25,11 @@ impl Replica {
         };
         (state.declaration.is_some() || state.contradicted.0 != 0 || state.unusable.0 != 0 || state.needs_only_swap)
             .then_some(state)
+    }
+
+    /// Whether the replica would ignore a swap to `implementation`, even after its program has passed a check.
+    pub fn is_cross_check_failing(&self, implementation: ImplementationId) -> bool {
+        self.execution.list_failing().any(|id| id == implementation)
     }
 
     /// Replaces the own swap by the previous one until the signer has synced it, because a standby would vote without it.

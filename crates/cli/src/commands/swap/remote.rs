@@ -60,7 +60,7 @@ pub async fn swap_through_api(arguments: &Arguments) -> Result<ExitCode> {
             let (suggestion, target) = policy.select_target(id, member.implementation, &[])?;
             ensure!(
                 policy.is_usable(id, target),
-                "validator {id} has no program for {} that starts and implements the chain's rule version, so nothing was \
+                "validator {id} has no program for {} that runs and implements the chain's rule version, so nothing was \
                  swapped. Its log has the cause",
                 current.implementations[usize::from(target)]
             );
