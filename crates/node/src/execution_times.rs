@@ -11,9 +11,17 @@ const SAMPLE_COUNT: usize = 3;
 /// With a short block interval, any load would exceed it.
 const MIN_SLOW_DURATION: Duration = Duration::from_secs(1);
 
-/// The durations of each implementation's last executions, by name. Zero stands for a missing sample.
 #[derive(Default)]
-pub struct ExecutionTimes(Mutex<BTreeMap<String, [Duration; SAMPLE_COUNT]>>);
+struct Samples {
+    /// The last executions, each with the commit that it had to wait for. Zero stands for a missing sample.
+    durations: [Duration; SAMPLE_COUNT],
+    /// The commit since the last execution.
+    commit_duration: Duration,
+}
+
+/// By the implementation's name.
+#[derive(Default)]
+pub struct ExecutionTimes(Mutex<BTreeMap<String, Samples>>);
 
 impl ExecutionTimes {
     /// A new process may run a patched program.
@@ -21,17 +29,22 @@ impl ExecutionTimes {
         self.0.lock().insert(implementation.into(), Default::default());
     }
 
-    pub fn record_sample(&self, implementation: &str, duration: Duration) {
-        if let Some(samples) = self.0.lock().get_mut(implementation) {
-            samples.rotate_right(1);
-            samples[0] = duration;
+    /// Ignores `apply`, which can cover many blocks while the node catches up.
+    pub fn record_step(&self, implementation: &str, step: &str, duration: Duration) {
+        match (self.0.lock().get_mut(implementation), step) {
+            (Some(samples), "commit") => samples.commit_duration = duration,
+            (Some(samples), "execute") => {
+                samples.durations.rotate_right(1);
+                samples.durations[0] = duration + std::mem::take(&mut samples.commit_duration);
+            }
+            _ => {}
         }
     }
 
     /// Returns the primary's name and its shortest recent execution, if that exceeds the block interval.
     pub fn find_slow_primary<'a>(&self, status: &'a ReplicaStatus) -> Option<(&'a str, Duration)> {
         let name = get_primary_name(status)?;
-        let duration = *self.0.lock().get(name)?.iter().min()?;
+        let duration = *self.0.lock().get(name)?.durations.iter().min()?;
         let interval = Duration::from_millis(status.membership.parameters.block_interval_ms.into());
         (duration > interval.max(MIN_SLOW_DURATION)).then_some((name, duration))
     }

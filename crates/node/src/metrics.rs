@@ -125,9 +125,7 @@ impl Metrics {
     pub fn record_executor_step(&self, implementation: &str, step: &str, duration: Duration) {
         let labels = [("implementation", implementation.into()), ("step", step.into())];
         self.executor_seconds.get_or_create(&labels).observe(duration.as_secs_f64());
-        if step == "execute" {
-            self.execution_times.record_sample(implementation, duration);
-        }
+        self.execution_times.record_step(implementation, step, duration);
     }
 
     pub fn render_series(&self) -> String {
