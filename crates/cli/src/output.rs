@@ -68,6 +68,20 @@ pub fn check_stdout_write(result: io::Result<()>) -> bool {
     false
 }
 
+/// For a command that only exports data. The error ends it, with the exit status that [`check_stdout_write`] implies.
+pub fn write_stdout_bytes(bytes: &[u8]) -> Result<()> {
+    use io::Write;
+    let mut stdout = io::stdout();
+    stdout.write_all(bytes).and_then(|()| stdout.flush()).map_err(|error| {
+        check_stdout_write(Err(error));
+        StdoutError.into()
+    })
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("cannot write standard output")]
+struct StdoutError;
+
 /// For a command that continues, so that its exit status can still describe a payment.
 pub fn report_output_failure(error: &anyhow::Error) {
     HAS_OUTPUT_FAILED.store(true, Ordering::Relaxed);
@@ -122,6 +136,7 @@ pub fn finish_command(result: Result<ExitCode>) -> ExitCode {
             OUTPUT_FAILURE_STATUS.into()
         }
         Ok(code) => code,
+        Err(error) if error.is::<StdoutError>() => finish_command(Ok(ExitCode::SUCCESS)),
         Err(error) => {
             print_progress!("error: {error:#}");
             error.downcast_ref::<StatusMessage>().map_or(ExitCode::FAILURE, |context| context.status.into())

@@ -7,6 +7,8 @@ use std::fs::{self, File, Permissions};
 use std::io::{BufRead, BufReader, BufWriter, ErrorKind, Read, Write};
 use std::os::unix::fs::{FileTypeExt, PermissionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::mpsc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
@@ -14,6 +16,10 @@ use serde::de::DeserializeOwned;
 use tempfile::NamedTempFile;
 
 use crate::output::{ExitStatusContext, OUTPUT_FAILURE_STATUS, USAGE_ERROR_STATUS};
+use crate::signals::has_received_signal;
+
+/// An interrupted command still writes its results to a FIFO that opens within this time.
+const SIGNAL_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A checked destination. Prepare it before anything is sent.
 pub struct OutputFile {
@@ -89,7 +95,7 @@ impl OutputFile {
             anyhow::Ok(writer.flush()?)
         };
         let result = self.open_destination().and_then(|destination| match destination {
-            Destination::Stream => write_buffered(&File::options().write(true).open(&self.path)?),
+            Destination::Stream => write_buffered(&self.open_stream()?),
             Destination::Regular { temporary_file, resolved_path } => {
                 write_buffered(temporary_file.as_file())?;
                 temporary_file.as_file().sync_all()?;
@@ -98,6 +104,20 @@ impl OutputFile {
             }
         });
         result.with_exit_status(OUTPUT_FAILURE_STATUS, format!("cannot write {}", self.path.display()))
+    }
+
+    /// Opening a FIFO blocks until it has a reader, and the command's signal handlers would not end that call.
+    fn open_stream(&self) -> Result<File> {
+        let (path, (sender, receiver)) = (self.path.clone(), mpsc::channel());
+        std::thread::Builder::new().spawn(move || sender.send(File::options().write(true).open(path)))?;
+        loop {
+            match receiver.recv_timeout(SIGNAL_CHECK_INTERVAL) {
+                Err(mpsc::RecvTimeoutError::Timeout) => {
+                    ensure!(!has_received_signal(), "interrupted by a signal while the pipe had no reader");
+                }
+                result => return Ok(result??),
+            }
+        }
     }
 
     fn open_destination(&self) -> Result<Destination> {

@@ -1,6 +1,5 @@
 //! `qledger cutoff`.
 
-use std::io::Write;
 use std::process::ExitCode;
 use std::time::Duration;
 
@@ -11,7 +10,7 @@ use qledger_schema::{BalanceView, ExportFormat, ExportRow, MemberEntry, MemberSn
 use qledger_types::{AccountId, Height, MemberId};
 
 use crate::connection::{NetworkArguments, run_async};
-use crate::output::{print_json, print_line};
+use crate::output::{print_json, print_line, write_stdout_bytes};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -99,12 +98,10 @@ impl MemberArguments {
     }
 }
 
-fn write_bytes(bytes: &[u8]) -> Result<()> {
-    Ok(std::io::stdout().write_all(bytes)?)
-}
-
 fn write_table<T: ExportRow>(format: ExportFormat, height: Height, rows: &[T]) -> Result<()> {
-    write_bytes(&[format.encode_header::<T>(), format.encode_rows(rows), format.encode_trailer::<T>(height)].concat())
+    write_stdout_bytes(
+        &[format.encode_header::<T>(), format.encode_rows(rows), format.encode_trailer::<T>(height)].concat(),
+    )
 }
 
 async fn write_statement(
@@ -113,15 +110,15 @@ async fn write_statement(
     opening: MemberSnapshot,
     last_height: Height,
 ) -> Result<()> {
-    write_bytes(&format.encode_header::<MemberEntry>())?;
+    write_stdout_bytes(&format.encode_header::<MemberEntry>())?;
     let (mut height, mut blocks) = (opening.height, client.stream_member_entries((&opening).into(), last_height));
     while let Some((block_height, entries)) =
         blocks.try_next().await.with_context(|| format!("the statement is incomplete; resume with --after {height}"))?
     {
-        write_bytes(&format.encode_rows(&entries))?;
+        write_stdout_bytes(&format.encode_rows(&entries))?;
         height = block_height;
     }
-    write_bytes(&format.encode_trailer::<MemberEntry>(height))
+    write_stdout_bytes(&format.encode_trailer::<MemberEntry>(height))
 }
 
 pub fn run_command(command: Command) -> Result<ExitCode> {

@@ -8,7 +8,7 @@ use qledger_schema::StatementEntry;
 use qledger_types::AccountId;
 
 use crate::connection::{NetworkArguments, run_async};
-use crate::output::print_progress;
+use crate::output::{print_progress, write_stdout_bytes};
 
 /// The API's largest page. A busy account's pages share blocks, so fewer pages mean fewer repeated downloads.
 const MAX_PAGE_ENTRIES: u64 = 50_000;
@@ -46,7 +46,6 @@ pub struct Arguments {
 
 pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
     let client = arguments.network.build_client(Duration::from_secs(arguments.timeout.into()))?;
-    let mut writer = csv::WriterBuilder::new().has_headers(false).from_writer(std::io::stdout().lock());
     run_async(async {
         // The statement ends at this state, however many entries arrive meanwhile.
         let account = client.get_account(arguments.account).await?;
@@ -58,11 +57,12 @@ pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
             account.entry_count,
             account.height
         );
-        writer.write_record(COLUMNS)?;
+        write_stdout_bytes(format!("{}\n", COLUMNS.join(",")).as_bytes())?;
         let (mut last_entry, mut page_size) = (arguments.after_entry, FIRST_PAGE_ENTRIES);
         while last_entry < account.entry_count {
             let (limit, start) = (page_size.min(account.entry_count - last_entry), std::time::Instant::now());
             let page = client.get_statement(account.id, last_entry, limit as usize).await?;
+            let mut writer = csv::WriterBuilder::new().has_headers(false).from_writer(Vec::new());
             for entry in page.entries.into_iter().take(limit as usize) {
                 let StatementEntry { direction, amount, balance, counterparty, kind, height, index, .. } = entry;
                 let time = jiff::Timestamp::from_millisecond(entry.time_ms.try_into()?)?;
@@ -73,10 +73,10 @@ pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
                     (kind, height, index, reference, id, entry.operation),
                 ))?;
             }
+            write_stdout_bytes(&writer.into_inner()?)?;
             let is_fast = start.elapsed() < TARGET_PAGE_DURATION;
             page_size = if is_fast { page_size * 2 } else { page_size / 2 }.clamp(FIRST_PAGE_ENTRIES, MAX_PAGE_ENTRIES);
         }
-        writer.flush()?;
         let (entry_count, height) = (account.entry_count.saturating_sub(arguments.after_entry), account.height);
         print_progress!("{entry_count} verified entries without a gap; balance {} at height {height}", account.balance);
         Ok(ExitCode::SUCCESS)
