@@ -8,6 +8,8 @@ Without pruning, finality resumes. On 04284e4 it also resumed with pruning (1 ru
 
 **Cause** (by analogy with bug 1048, not confirmed). No peer has the headers that link the older heads to the newer state.
 
-**Why it is open.** No fix was tried. The halt ends once the older nodes have an empty `data_dir`, and the newest backup's head as `trusted_header`. Keep their backups, which have the only copy of the older blocks.
+**Why it is open.** No fix was built. Without the pruned headers, the older nodes cannot tell the newest backup from a newer state of an abandoned branch, which [bug 963](963-abandoned-state-replaces-kept-branch.md) requires them to discard.
+Accepting it could replace confirmed payments, and a halt is the smaller harm (by reasoning).
+The halt ends once the older nodes have an empty `data_dir`, and the newest backup's head as `trusted_header`. Keep their backups, which have the only copy of the older blocks.
 
 **Test.** `test_bug_1133_*` in `testing/regressions` (extended), which is expected to fail with pruning. It also checks that procedure.

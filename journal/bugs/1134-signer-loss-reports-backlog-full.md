@@ -1,4 +1,4 @@
-# Bug 1134 (open): a validator that loses its signer answers `backlog_full`
+# Bug 1134: a validator that loses its signer answers `backlog_full`
 
 A model tester noticed it, and another reproduced it.
 
@@ -7,6 +7,10 @@ In five disconnections, 1 to 12 consecutive submissions got that code. Both code
 
 **Cause** (by reading). `check_sealing` reads the replica's status, which lags. `send_intake` reads the connection, but returns only `false`, which `send_candidates` reports as a full backlog.
 
-**Why it is open.** No fix was tried. `check_sealing` could read the connection too, which leaves only the requests that are in progress.
+**Fix.** `check_sealing` reads the connection too. A request that admitted nothing and has a `backlog_full` row repeats that check, which covers a disconnection during the request.
 
-**Test.** `test_bug_1134_*` in `testing/regressions`, which is expected to fail.
+**Limit** (by reading). A paced request that has already admitted some rows still gets `backlog_full` for the others, because an error would say that nothing was admitted.
+
+**Cost** (counted). One more read of the connection's state per request.
+
+**Test.** `test_bug_1134_*` in `testing/regressions`. It failed without the fix.

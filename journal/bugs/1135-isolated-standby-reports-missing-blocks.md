@@ -1,4 +1,4 @@
-# Bug 1135 (open): the `problem` of an isolated standby names missing blocks, and not its connections
+# Bug 1135: the `problem` of an isolated standby names missing blocks, and not its connections
 
 A model tester noticed it, and another reproduced it.
 
@@ -7,6 +7,6 @@ If no node has them, follow docs/halt-runbook.md". The other nodes have those bl
 
 **Cause** (by reading). `describe_own_problem` prefers the voting error to the result of `check_following`, although the isolation causes that error.
 
-**Why it is open.** No fix was tried.
+**Fix.** An isolated node omits that voting error from its `problem`. It reports the error once it reaches enough validators, if it still lacks the blocks. There is no cost.
 
-**Test.** `test_bug_1135_*` in `testing/regressions`, which is expected to fail.
+**Test.** `test_bug_1135_*` in `testing/regressions`. It failed without the fix.

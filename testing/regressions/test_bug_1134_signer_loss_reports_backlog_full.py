@@ -6,7 +6,7 @@ from cluster_clients import create_genesis_sender
 from cluster_operations import configure_remote_signer
 from polling import poll_until
 from proxies import TcpProxy
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 ENTRY_NODE, DISCONNECTION_COUNT = 2, 5
 SUBMISSION_PATH = "/v1/transactions/batch?wait_ms=0&allow_incomplete_history=true"
@@ -30,7 +30,6 @@ def list_responses_until_http_error(cluster, sender, height):
     return responses
 
 
-@mark_known_bug(1134)
 def test_bug_1134_signer_loss_is_no_full_backlog():
     with Cluster() as cluster:
         address = cluster.reserve_address()

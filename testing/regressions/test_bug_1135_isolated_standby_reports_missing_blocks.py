@@ -3,12 +3,11 @@
 from cluster import Cluster
 from cluster_operations import configure_remote_signer, override_address
 from polling import poll_until, wait_for_value
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 PRIMARY, STANDBY = 0, 4
 
 
-@mark_known_bug(1135)
 def test_bug_1135_problem_names_the_isolation():
     with Cluster() as cluster:
         cluster.start_process("signer", *configure_remote_signer(cluster, cluster.reserve_address(), PRIMARY, STANDBY))

@@ -119,6 +119,10 @@ pub async fn admit_transactions(
     if let Some(index) = last_index {
         context.fair_share.lock().record_admission(grant, lookup.ids[index], admitted_count, Instant::now());
     }
+    if admitted_count == 0 && lookup.verdicts.contains(&Err(Refusal::BacklogFull)) {
+        // The intake also refuses transactions if the signer was lost during this request.
+        context.check_sealing()?;
+    }
     context.metrics.count_refusals(&lookup.verdicts);
     Ok(lookup)
 }

@@ -28,6 +28,10 @@ pub trait NodeHandle: Send + Sync + 'static {
     fn is_standby(&self) -> bool {
         false
     }
+    /// Whether the node is a validator whose remote signer is disconnected. The replica's status shows that later.
+    fn has_lost_signer(&self) -> bool {
+        false
+    }
     /// Whether the node has no state, and has found no checkpoint to fetch.
     fn is_searching_state(&self) -> bool {
         false

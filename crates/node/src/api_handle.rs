@@ -44,6 +44,10 @@ impl NodeHandle for Node {
         self.remote_signer.as_ref().is_some_and(|signer| signer.is_busy())
     }
 
+    fn has_lost_signer(&self) -> bool {
+        self.is_signer_disconnected() && self.get_status().is_some_and(|status| status.validator.is_some())
+    }
+
     fn is_searching_state(&self) -> bool {
         let phase = self.sync_progress.lock().as_ref().map(|progress| progress.borrow().phase);
         phase == Some(SyncPhase::Discovering) && self.status.read().is_none()
@@ -105,8 +109,7 @@ impl NodeHandle for Node {
 
     fn send_intake(&self, transactions: Records<Transaction>) -> bool {
         // C27: the request may have passed the API's check before the disconnection, and the handover may have ended.
-        let can_send = |status: Arc<ReplicaStatus>| status.validator.is_none() || !self.is_signer_disconnected();
-        self.get_status().is_some_and(can_send) && self.inbox.send_intake(transactions)
+        self.get_status().is_some() && !self.has_lost_signer() && self.inbox.send_intake(transactions)
     }
 
     fn send_declaration(&self, declaration: Signed<Declaration>) -> BoxFuture<bool> {

@@ -119,7 +119,10 @@ impl Context {
                 .or_else(|| self.node.is_below_stored_header().then(|| MISSING_BLOCKS_MESSAGE.into()))
                 .or_else(|| self.node.is_searching_state().then(|| NO_STATE_MESSAGE.into()));
         };
-        let error = assessment.voting_error.map(ApiError::from).or(assessment.check_following().err());
+        // An isolated node cannot tell whether other nodes have the blocks that its signer has seen.
+        let is_caused_by_isolation = |error: &_| assessment.is_isolated && *error == VotingError::SignerAhead;
+        let voting_error = assessment.voting_error.filter(|error| !is_caused_by_isolation(error));
+        let error = voting_error.map(ApiError::from).or(assessment.check_following().err());
         error
             .map(|error| error.0.error.message)
             .or_else(|| assessment.is_swap_revoked.then(|| REVOKED_SWAP_MESSAGE.into()))
@@ -138,6 +141,7 @@ impl Context {
             Some(error @ (VotingError::KeyFailure | VotingError::SignerUnavailable)) => {
                 Err(self.convert_voting_error(error))
             }
+            _ if self.node.has_lost_signer() => Err(self.convert_voting_error(VotingError::SignerUnavailable)),
             _ => Ok(()),
         }
     }
