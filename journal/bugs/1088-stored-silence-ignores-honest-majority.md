@@ -14,7 +14,7 @@ Found by a model tester. It is a regression from the fix of bug 1051.
 | Clear a silence when the node passes a probe | A node that stalls only reads delays every request by 3 s |
 | **Ignore silences while a minority has answered** | Chosen |
 
-**Limit.** If at least half of the listed nodes lie, an honest node that was silent within 60 s and is still marked unavailable gets 94 ms, as in 04284e4 ([bug 1136](1136-stored-silence-of-only-honest-node.md)).
+**Limit.** If over half of the listed nodes lie, an honest node that was silent within 60 s and is still marked unavailable gets 94 ms, as in 04284e4 ([bug 1136](1136-stored-silence-of-only-honest-node.md)).
 
 **Test.** `test_bug_1088_honest_majority_is_awaited_after_an_outage` (extended).
 

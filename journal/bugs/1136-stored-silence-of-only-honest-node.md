@@ -1,4 +1,4 @@
-# Bug 1136 (open): after an outage of the only honest listed node, a client stays on a history of former keys
+# Bug 1136 (partly fixed): after an outage of the only honest listed node, a client stays on a history of former keys
 
 It is the remaining case of [bug 1088](1088-stored-silence-ignores-honest-majority.md). A model tester reproduced it.
 
@@ -7,6 +7,13 @@ It then answers in 0.15 or 0.5 s, but the next read still returns the false bala
 
 **Cause.** A node with a stored silence that is marked unavailable gets 94 ms, unless fewer nodes have answered than have not (K4). With one node of each kind, that exception does not apply.
 
-**Why it is open.** No fix was tried. Without the stored silence, one silent node delays every command by 3 s. A trusted header from after the key rotation excludes the false history.
+**Fix.** In both libraries a survey ignores stored silences unless more nodes have answered than have not (K4).
 
-**Test.** `test_bug_1136_*` in `testing/regressions` (extended), which is expected to fail after the outage.
+**Cost** (counted). While exactly half of the listed nodes are silent, such as one of two, each survey waits 3 s, and so does each command. A node that refuses connections costs nothing.
+
+**Test.** `test_bug_1136_*` in `testing/regressions` (extended). The case with two lying nodes is expected to fail.
+
+## Open
+
+If over half of the listed nodes lie, the honest node still gets the short wait. Only waiting distinguishes it from a silent node, so a fix would let one silent node of any list delay every command by 3 s. That was not built.
+A trusted header from after the key rotation excludes the false history.

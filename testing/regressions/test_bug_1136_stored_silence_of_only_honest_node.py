@@ -16,15 +16,19 @@ LATENCY_S, OUTAGE_LATENCY_S = 0.5, 10
 
 @pytest.mark.extended("waits for the timeouts of an outage")
 @pytest.mark.parametrize("client_kind", ["command", "sdk"])
-@pytest.mark.parametrize("has_outage", [False, pytest.param(True, marks=mark_known_bug(1136))])
-def test_bug_1136_only_honest_node_is_awaited_after_an_outage(network, client_kind, has_outage):
+@pytest.mark.parametrize(
+    ("has_outage", "lying_count"), [(False, 1), (True, 1), pytest.param(True, 2, marks=mark_known_bug(1136))]
+)
+def test_bug_1136_only_honest_node_is_awaited_after_an_outage(network, client_kind, has_outage, lying_count):
     cluster, responses, false_balance = network
 
     def forward_with_latency(_path, _body, forward):
         time.sleep(latency_s)
         return forward(1)
 
-    urls = [start_http_proxy(cluster, lambda path, *_: responses.get(path.partition("?")[0]))]
+    urls = [
+        start_http_proxy(cluster, lambda path, *_: responses.get(path.partition("?")[0])) for _ in range(lying_count)
+    ]
     urls.append(start_http_proxy(cluster, forward_with_latency))
     machine, latency_s = uuid.uuid4().hex, OUTAGE_LATENCY_S
     if has_outage:

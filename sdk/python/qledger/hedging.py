@@ -329,7 +329,9 @@ class Call(Generic[T]):
         if not self._answers or (len(self._answers) == 1 and self._select_node()):
             return math.inf
         available_urls = set(filter(self._nodes.is_available, self._start_times))
-        is_minority = len(self._answers) < len(self._start_times) or len(self._answers) <= len(available_urls)
+        # A survey also awaits the unavailable half of the nodes, which may be the honest half.
+        tied_urls = self._start_times if self._awaits_overdue_nodes else available_urls
+        is_minority = len(self._answers) < len(self._start_times) or len(self._answers) <= len(tied_urls)
         if is_minority or not all(map(self._was_awaited, self._start_times)):
             return FULL_WAIT_S - self._wait.get_waited_s()
         waits_s = (self._kind.hedge_delay_s / (1 if url in available_urls else 4) for url in self._start_times)

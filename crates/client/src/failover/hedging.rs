@@ -263,8 +263,10 @@ impl<'a> Call<'a> {
             return None;
         }
         let is_available = |attempt: &Attempt| self.node_set.is_available(attempt.node_index);
+        // A survey also awaits the unavailable half of the nodes, which may be the honest half.
         let is_minority = answer_count < self.list_open().count()
-            || answer_count <= self.list_open().filter(|attempt| is_available(attempt)).count();
+            || answer_count
+                <= self.list_open().filter(|attempt| self.awaits_overdue_nodes || is_available(attempt)).count();
         let get_wait = |attempt: &Attempt| {
             if is_minority || !self.was_awaited(attempt.node_index) {
                 return self.wait.get_full_wait();
