@@ -106,3 +106,40 @@ class TcpProxy:
             time.sleep(0.1)
         with suppress(OSError):
             target.shutdown(socket.SHUT_RDWR)
+
+
+class SharedLink:
+    """One link of `bytes_per_second` for all connections of its proxies. It carries responses if `limits_responses`."""
+
+    def __init__(self, bytes_per_second: float, *, limits_responses: bool) -> None:
+        self._bytes_per_second, self._limits_responses = bytes_per_second, limits_responses
+        self._lock, self._next_send_time = threading.Lock(), 0.0
+
+    def start_proxy(self, cluster: Cluster, index: int) -> str:
+        """Return the URL of a proxy for node `index`."""
+        host, _, port = cluster.api_addresses[index].partition(":")
+        link = self
+
+        class Handler(socketserver.BaseRequestHandler):
+            def handle(self) -> None:
+                with socket.create_connection((host, int(port))) as node:
+                    arguments = node, self.request, link._limits_responses
+                    threading.Thread(target=link._copy_bytes, args=arguments, daemon=True).start()
+                    link._copy_bytes(self.request, node, is_limited=True)
+
+        return f"http://{start_server(cluster, Handler)}"
+
+    def _copy_bytes(self, source: socket.socket, target: socket.socket, is_limited: bool) -> None:
+        with suppress(OSError):
+            while data := source.recv(8192):
+                if is_limited:
+                    self._wait_for_transfer(len(data))
+                target.sendall(data)
+            target.shutdown(socket.SHUT_RDWR)
+
+    def _wait_for_transfer(self, byte_count: int) -> None:
+        with self._lock:
+            start_time = max(self._next_send_time, time.monotonic() - 0.02)
+            self._next_send_time = start_time + byte_count / self._bytes_per_second
+            delay_s = self._next_send_time - time.monotonic()
+        time.sleep(max(0, delay_s))
