@@ -117,22 +117,31 @@ impl Sender {
     ) -> Result<Vec<R>> {
         let (mut chunks, mut tasks, mut results) = (items.chunks(CHUNK_SIZE), JoinSet::new(), Vec::new());
         let mut ticks = tokio::time::interval_at(tokio::time::Instant::now() + PROGRESS_INTERVAL, PROGRESS_INTERVAL);
+        let (mut window, mut finished_count) = (self.client.create_chunk_window(concurrency), 0);
         loop {
-            while tasks.len() < concurrency
+            while tasks.len() < window.get_size()
                 && stop_reason.get().is_none()
                 && let Some(chunk) = chunks.next()
             {
-                tasks.spawn(start_chunk(Arc::clone(self), chunk.to_vec()));
+                let (item_count, task) = (chunk.len(), start_chunk(Arc::clone(self), chunk.to_vec()));
+                tasks.spawn(async move { task.await.map(|result| (item_count, result)) });
             }
             tokio::select! {
                 biased;
                 joined = tasks.join_next() => match joined.transpose()? {
                     None => return Ok(results),
-                    Some(Ok(result)) => results.push(result),
+                    Some(Ok((item_count, result))) => {
+                        // A chunk that has timed out also returns `Ok`, after it has set `stop_reason`.
+                        if stop_reason.get().is_none() {
+                            finished_count += item_count;
+                        }
+                        window.record_completion();
+                        results.push(result);
+                    }
                     Some(Err(error)) => drop(stop_reason.set(format!("{error:#}"))),
                 },
                 _ = ticks.tick() => {
-                    print_progress!("{} of {} payments {verb}", items.len().min(results.len() * CHUNK_SIZE), items.len());
+                    print_progress!("{finished_count} of {} payments {verb}", items.len());
                 }
             }
         }
