@@ -8,6 +8,7 @@ from cluster import Cluster
 from cluster_clients import create_client, create_genesis_sender, format_current_time
 from proxies import SharedLink
 from qledger import Settled, Transfer
+from regression import check_regression, mark_known_bug
 
 ROW_COUNT, BYTES_PER_SECOND = 6 * 4096, 2e6 / 8
 
@@ -19,21 +20,34 @@ def cluster():
         yield cluster
 
 
-@pytest.fixture
-def urls(cluster):
-    link = SharedLink(BYTES_PER_SECOND, limits_responses=False)
+def start_proxies(cluster, bytes_per_second):
+    link = SharedLink(bytes_per_second, limits_responses=False)
     return [link.start_proxy(cluster, index) for index in (0, 1)]
 
 
-def test_bug_1146_pay_settles_over_a_slow_uplink(cluster, urls):
+def count_outcomes(cluster, bytes_per_second, row_count):
+    client = create_client(cluster, start_proxies(cluster, bytes_per_second))
+    sender = create_genesis_sender(cluster, 1)
+    payments = [sender.create_payment(Transfer(2, 1)) for _ in range(row_count)]
+    return Counter(map(type, client.send_payments(sender.key, payments)))
+
+
+@pytest.mark.extended("takes about a minute")
+def test_bug_1146_pay_settles_over_a_slow_uplink(cluster):
     rows = [(2 + index % 900, 1 + index // 900) for index in range(ROW_COUNT)]
     (cluster.directory / "rows.csv").write_text("to,amount\n" + "".join(f"{to},{amount}\n" for to, amount in rows))
     options = f"--batch-id=a --total={sum(amount for _, amount in rows)} --created-at={format_current_time()}"
-    result = cluster.try_command(f"pay rows.csv --from=1 {options}", nodes=urls)
+    result = cluster.try_command(f"pay rows.csv --from=1 {options}", nodes=start_proxies(cluster, BYTES_PER_SECOND))
     assert result.returncode == 0, result.stderr
 
 
-def test_bug_1146_send_payments_settles_over_a_slow_uplink(cluster, urls):
-    client, sender = create_client(cluster, urls), create_genesis_sender(cluster, 1)
-    outcomes = client.send_payments(sender.key, [sender.create_payment(Transfer(2, 1)) for _ in range(ROW_COUNT)])
-    assert Counter(map(type, outcomes)) == {Settled: ROW_COUNT}
+def test_bug_1146_send_payments_settles_over_a_slow_uplink(cluster):
+    assert count_outcomes(cluster, BYTES_PER_SECOND, ROW_COUNT) == {Settled: ROW_COUNT}
+
+
+@mark_known_bug(1146)
+def test_bug_1146_one_chunk_settles_at_300_kbit_per_second(cluster):
+    """One copy of the chunk takes 19 s of the 30 s timeout."""
+    outcome_counts = count_outcomes(cluster, 3e5 / 8, 4096)
+    with check_regression():
+        assert outcome_counts == {Settled: 4096}
