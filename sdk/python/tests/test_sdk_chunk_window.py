@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from types import SimpleNamespace
+from typing import Any
 
 import pytest
 
@@ -11,15 +12,16 @@ from qledger.outcomes import build_unknown
 CHUNK_COUNT = 40
 
 
-def list_window_sizes(monkeypatch, round_duration_s: float, outcome: object) -> list[int]:
+def list_window_sizes(monkeypatch: pytest.MonkeyPatch, round_duration_s: float, outcome: Any) -> list[int]:
     """Return the chunk count of each round. All chunks that are in flight complete together."""
-    window_sizes, started_count = [], 0
+    window_sizes: list[int] = []
+    started_count = 0
 
-    def submit_task(task: Callable[[], list]) -> SimpleNamespace:
+    def submit_task(task: Callable[[], list[Any]]) -> SimpleNamespace:
         nonlocal started_count
         index, started_count = started_count, started_count + 1
 
-        def get_result() -> list:
+        def get_result() -> list[Any]:
             if index == sum(window_sizes):
                 window_sizes.append(started_count - index)
             return task()
@@ -27,7 +29,7 @@ def list_window_sizes(monkeypatch, round_duration_s: float, outcome: object) -> 
         return SimpleNamespace(result=get_result)
 
     monkeypatch.setattr(chunk_window, "time", SimpleNamespace(monotonic=lambda: len(window_sizes) * round_duration_s))
-    nodes = SimpleNamespace(block_interval_s=1, workers=SimpleNamespace(submit_task=submit_task))
+    nodes: Any = SimpleNamespace(block_interval_s=1, workers=SimpleNamespace(submit_task=submit_task))
     assert chunk_window.run_chunks(nodes, lambda _: [outcome], range(CHUNK_COUNT)) == [outcome] * CHUNK_COUNT
     return window_sizes
 
