@@ -18,10 +18,10 @@ has complete records and no later height. Every later block would have a signer 
 
 **An earlier header.** The header is the operator's statement of the head, and emptied validators extended an earlier block although its holder was running.
 Now a validator that reaches the header first asks its peers for 3 s for a certified child. If it gets one, the marker records that header, which then no longer ends the recovery.
-Any later block, as for `node rejoin`, would let a pruned or Byzantine holder of the abandoned branch halt the procedure. Only a descendant of the header has its child.
+That version required the child, on the wrong assumption that no holder of the abandoned branch has it (bug 1152). Since bug 1153, a pruned peer's later block counts too.
 The first version also refused `node rejoin` after that peer was disconnected, which the runbook offers to abandon its blocks. The test of bug 994 showed that, and a rejoin now clears the record.
 
-**Open, without a fix.** If no node with the child is connected in that time, the validators extend the header. Take two runs: in one the header is the kept head,
+**Open, without a fix.** If no node with a later block is connected in that time, the validators extend the header. Take two runs: in one the header is the kept head,
 and in the other a stopped observer has later blocks. The validators have the same disks, settings and messages in both. They must resume in the first, so they do in the second.
 That case is an expected failure.
 

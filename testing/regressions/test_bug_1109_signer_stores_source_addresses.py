@@ -13,8 +13,11 @@ REPORT_BLOCK_COUNT = 15
 
 
 def is_source_address_stored(cluster: Cluster, registered_address: str) -> bool:
-    source_address = f"127.0.0.1:{registered_address.split(':')[1]}"
-    return source_address.encode() in (cluster.directory / "signer-data/peer-addresses").read_bytes()
+    port = int(registered_address.split(":")[1])
+    # Before the fix, the file held binary socket addresses.
+    encodings = (f"127.0.0.1:{port}".encode(), bytes([127, 0, 0, 1]) + port.to_bytes(2, "little"))
+    content = (cluster.directory / "signer-data/peer-addresses").read_bytes()
+    return any(encoding in content for encoding in encodings)
 
 
 @pytest.mark.extended("takes over a minute")
@@ -37,6 +40,8 @@ def test_bug_1109_standby_dials_the_registered_addresses_of_inbound_peers() -> N
                 cluster.wait_for_blocks(PRIMARY, REPORT_BLOCK_COUNT)
                 if is_source_address_stored(cluster, address):
                     break
+        for index in (1, 2, 3):
+            assert is_source_address_stored(cluster, cluster.mesh_addresses[index]), f"no inbound session of {index=}"
         cluster.kill_processes(PRIMARY)
         with check_regression():
             assert poll_until(lambda: cluster.is_voting(STANDBY), 45)

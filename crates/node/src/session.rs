@@ -109,7 +109,8 @@ impl ReplicaSession {
             key: node.key.clone(),
             settings: qledger_replica::Settings {
                 is_emptied: node.is_emptied(),
-                trusted_height: crate::state_sync::read_kept_head_height(&node)?,
+                trusted_height: node.config.trusted_header.map(|trusted| trusted.height),
+                is_header_refused: crate::state_sync::is_header_refused(&node)?,
                 ..node.config.replica.clone()
             },
             verifier,

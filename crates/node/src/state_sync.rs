@@ -19,9 +19,7 @@ use tokio::task::spawn_blocking;
 
 use self::later_validators::watch_later_validators;
 use self::trust::{StartingPoint, confirm_stored_history, establish_trust};
-pub use self::trust::{
-    clear_emptied_marker, forget_trusted_header_child, has_unconfirmed_header, read_kept_head_height,
-};
+pub use self::trust::{clear_emptied_marker, clear_header_refusal, has_unconfirmed_header, is_header_refused};
 use crate::inbox::Input;
 use crate::node::Node;
 
@@ -218,7 +216,7 @@ async fn run_until_replaced(
     *node.ledger.write() = Some(ledger.clone());
     let server = Arc::new(qledger_sync::Server::new(ledger.clone()));
     *node.sync_source.write() = Some(server.clone());
-    trust::search_trusted_header_child(node, &ledger).await?;
+    trust::search_later_blocks(node, &ledger).await?;
     let (command_sender, commands) = mpsc::unbounded_channel();
     node.inbox.send_control(Input::StartReplica(ledger.clone(), command_sender));
     let verifier = Arc::new(ChainVerifier(node.chain_id));

@@ -46,6 +46,9 @@ pub struct Settings {
     /// The height of `trusted_header`, which the ledger contains. The node sets it.
     #[serde(skip)]
     pub trusted_height: Option<Height>,
+    /// A peer has proved a block above `trusted_header` to this emptied node (F8). The node sets it.
+    #[serde(skip)]
+    pub is_header_refused: bool,
     pub standing_swap: Option<StandingSwap>,
 }
 
@@ -74,6 +77,7 @@ impl Default for Settings {
             resolved_fork_height: 0,
             is_emptied: false,
             trusted_height: None,
+            is_header_refused: false,
             standing_swap: None,
         }
     }

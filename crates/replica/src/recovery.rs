@@ -72,6 +72,10 @@ fn get_rejoin_slot(status: &Status) -> (Height, Round) {
     (status.height, status.first_open_round.saturating_sub(1))
 }
 
+fn is_at_trusted_header(context: &Context) -> bool {
+    context.settings.trusted_height == Some(context.tip.height)
+}
+
 fn needs_statements(status: &Status) -> bool {
     match status.state {
         State::Recovering => true,
@@ -108,7 +112,7 @@ impl Recovery {
 
     /// F8: a later block would have a signer among any third of the stake, but an emptied validator has forgotten its votes.
     pub fn may_lack_kept_blocks(&self, context: &Context) -> bool {
-        if !context.settings.is_emptied || context.settings.trusted_height == Some(context.tip.height) {
+        if !context.settings.is_emptied || (is_at_trusted_header(context) && !context.settings.is_header_refused) {
             return false;
         }
         let membership = context.get_membership();
@@ -224,6 +228,10 @@ impl Recovery {
     ) {
         // L2: a statement does not show that its signer recovers, possibly from an old record.
         if is_barrier_nonce(&statement.nonce) && self.status.is_none_or(|status| status.state != State::Active) {
+            return;
+        }
+        // F8: with this statement, emptied validators that have not seen the later block would extend the refused header.
+        if is_at_trusted_header(context) && self.may_lack_kept_blocks(context) {
             return;
         }
         if context.peers.get_validator_id(&peer).is_some() {

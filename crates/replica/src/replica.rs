@@ -183,8 +183,8 @@ impl Replica {
         Recovery::check_rejoin(&self.context, rejoin)
     }
 
-    pub fn set_trusted_height(&mut self, height: Option<qledger_types::Height>) {
-        self.context.settings.trusted_height = height;
+    pub fn accept_trusted_header(&mut self) {
+        self.context.settings.is_header_refused = false;
     }
 
     /// F8: a rejoin does not replace the proof that the tip is the kept branch's head.

@@ -15,16 +15,10 @@ use crate::node::Node;
 /// For all requests to one peer.
 const PROOF_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// Names a peer that proves a final block above `tip`, if there is one. With `requires_child`, that must be the child of `tip`,
-/// which a peer on another branch cannot have.
-pub(crate) async fn describe_later_block(
-    node: &Arc<Node>,
-    tip: &Arc<ChainTip>,
-    requires_child: bool,
-) -> Option<String> {
+/// Names a peer that proves a final block above `tip`, if there is one.
+pub(crate) async fn describe_later_block(node: &Arc<Node>, tip: &Arc<ChainTip>) -> Option<String> {
     let query_peer = |peer| {
-        let query =
-            tokio::time::timeout(PROOF_TIMEOUT, fetch_proven_height(node.clone(), peer, tip.clone(), requires_child));
+        let query = tokio::time::timeout(PROOF_TIMEOUT, fetch_proven_height(node.clone(), peer, tip.clone()));
         async move { Some((peer, query.await.ok()??)) }
     };
     let mut queries: JoinSet<_> = node.list_peers().into_iter().map(query_peer).collect();
@@ -41,12 +35,7 @@ async fn fetch_value<T: BorshDeserialize>(node: &Node, peer: PublicKey, request:
 }
 
 /// The height of a block above `tip` that the tip's membership certified, unless `peer` is evidently on another branch.
-async fn fetch_proven_height(
-    node: Arc<Node>,
-    peer: PublicKey,
-    tip: Arc<ChainTip>,
-    requires_child: bool,
-) -> Option<Height> {
+async fn fetch_proven_height(node: Arc<Node>, peer: PublicKey, tip: Arc<ChainTip>) -> Option<Height> {
     let epoch = tip.registry.membership.epoch;
     let fetch_header = |height| fetch_value::<CertifiedHeader>(&node, peer, Request::Header { height });
     let digest: HistoryDigest =
@@ -57,7 +46,6 @@ async fn fetch_proven_height(
     let verifier = ChainVerifier(node.chain_id);
     let CertifiedHeader { header, certificate } = match fetch_header(tip.height + 1).await {
         Some(next) => Some(next).filter(|next| next.header.parent_hash == tip.block_hash)?,
-        None if requires_child => return None,
         // The peer has pruned that block. Block times increase along a chain.
         None => fetch_header(digest.height).await.filter(|head| head.header.time_ms > tip.time_ms)?,
     };

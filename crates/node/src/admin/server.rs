@@ -120,13 +120,13 @@ async fn answer_request(node: &Arc<Node>, request: AdminRequest) -> Result<Admin
             let copy = rejoin.clone();
             submit_events(node, move |replica| replica.check_rejoin(&copy).map(|()| Vec::new())).await?;
             let tip = node.get_ledger().context("the node is replacing its state")?.get_head().tip.clone();
-            if let Some(description) = describe_later_block(node, &tip, false).await {
+            if let Some(description) = describe_later_block(node, &tip).await {
                 return Ok(AdminReply::Behind(description));
             }
             let shared_node = node.clone();
             node.inbox.send_control(Input::Call(Box::new(move |session| {
-                session.replica.set_trusted_height(shared_node.config.trusted_header.map(|trusted| trusted.height));
-                crate::state_sync::forget_trusted_header_child(&shared_node)
+                session.replica.accept_trusted_header();
+                crate::state_sync::clear_header_refusal(&shared_node)
             })));
             if let Err(error) = submit_events(node, |replica| replica.check_kept_head().map(|()| Vec::new())).await {
                 return Ok(AdminReply::Behind(error.to_string()));

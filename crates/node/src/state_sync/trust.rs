@@ -33,14 +33,14 @@ const CONFLICT_FILE_NAME: &str = "history-conflict";
 /// The error that showed that the data directory holds two histories.
 const MISMATCH_FILE_NAME: &str = "history-mismatch";
 /// Exists from a start without a block after a resolved fork until the node has caught up (F8).
-/// It is empty, or holds a `trusted_header` whose child a peer has proved.
+/// It is empty, or holds a `trusted_header` above which a peer has proved a block.
 const EMPTIED_FILE_NAME: &str = "emptied-after-fork";
 const DAY_MS: u64 = 86_400_000;
 /// After this time on one history, a node no longer stops for a peer's different transition.
 const JOIN_PERIOD_MS: u64 = 3_600_000;
 const FORK_DETECTION_DELAY: Duration = Duration::from_secs(3);
 /// Lets the holders of the kept branch connect to an emptied validator.
-const CHILD_SEARCH_DURATION: Duration = Duration::from_secs(3);
+const BLOCK_SEARCH_DURATION: Duration = Duration::from_secs(3);
 /// Lets the node connect to the validators of a synced state.
 const OLD_TIP_TIMEOUT: Duration = Duration::from_secs(20);
 const STORE_SEARCH_TIMEOUT: Duration = Duration::from_secs(10);
@@ -93,17 +93,21 @@ pub fn record_empty_start(node: &Node, ledger: Option<&Ledger>) -> Result<()> {
 }
 
 /// F8: a second child of `trusted_header` would fork the chain. The result is durable, because its holder may stop.
-pub async fn search_trusted_header_child(node: &Arc<Node>, ledger: &Ledger) -> Result<()> {
+pub async fn search_later_blocks(node: &Arc<Node>, ledger: &Ledger) -> Result<()> {
     let tip = Arc::clone(&ledger.get_head().tip);
     let may_extend = node.is_emptied()
-        && read_kept_head_height(node)? == Some(tip.height)
+        && node.config.trusted_header.is_some_and(|trusted| trusted.height == tip.height)
         && tip.registry.membership.find_by_key(&node.key.get_public_key()).is_some();
     let Some(trusted) = node.config.trusted_header.filter(|_| may_extend) else { return Ok(()) };
+    if is_header_refused(node)? {
+        report_header_refusal(trusted, "a peer proved a later block before this start");
+        return Ok(());
+    }
     node.connect_validators(&tip.registry.membership);
-    let deadline = Instant::now() + CHILD_SEARCH_DURATION;
+    let deadline = Instant::now() + BLOCK_SEARCH_DURATION;
     while Instant::now() < deadline {
-        if let Some(description) = describe_later_block(node, &tip, true).await {
-            tracing::warn!(%trusted, "trusted_header is not the kept branch's head: {description}");
+        if let Some(description) = describe_later_block(node, &tip).await {
+            report_header_refusal(trusted, &description);
             return write_marker(node, EMPTIED_FILE_NAME, &trusted);
         }
         tokio::time::sleep(RETRY_INTERVAL).await;
@@ -111,16 +115,25 @@ pub async fn search_trusted_header_child(node: &Arc<Node>, ledger: &Ledger) -> R
     Ok(())
 }
 
+/// The node cannot tell an earlier header from a peer of the abandoned branch.
+fn report_header_refusal(trusted: TrustedHeader, description: &str) {
+    tracing::warn!(
+        %trusted,
+        "trusted_header may not be the kept branch's head: {description}. If that block is of the kept branch, set \
+         trusted_header to that branch's head on every node and restart. If it is abandoned, stop or empty that peer, \
+         then run `qledger node rejoin` on every validator that logs this"
+    );
+}
+
 /// After `node rejoin`, by which the operator abandons the blocks that no connected peer proves (C20).
-pub fn forget_trusted_header_child(node: &Node) -> Result<()> {
+pub fn clear_header_refusal(node: &Node) -> Result<()> {
     if node.is_emptied() { write_marker(node, EMPTIED_FILE_NAME, &"") } else { Ok(()) }
 }
 
-/// The height of `trusted_header`, unless a peer has proved its child to this emptied node.
-pub fn read_kept_head_height(node: &Node) -> Result<Option<Height>> {
-    let extended_header = read_marker(node, EMPTIED_FILE_NAME)?;
-    let kept_head = node.config.trusted_header.filter(|trusted| extended_header != Some(trusted.to_string()));
-    Ok(kept_head.map(|trusted| trusted.height))
+/// Whether a peer has proved a block above `trusted_header` to this emptied node.
+pub fn is_header_refused(node: &Node) -> Result<bool> {
+    let Some(trusted) = node.config.trusted_header else { return Ok(false) };
+    Ok(read_marker(node, EMPTIED_FILE_NAME)? == Some(trusted.to_string()))
 }
 
 pub fn clear_emptied_marker(node: &Node) -> Result<()> {
