@@ -11,3 +11,4 @@
 **Cost** (counted). A standby without a quorum dials up to two addresses of the signer for each validator, instead of one.
 
 **Test.** `test_bug_1109_standby_dials_the_registered_addresses_of_inbound_peers` (extended).
+Its first version did not recognize the binary addresses from before the fix, so it missed the trigger there and could pass. It now asserts the trigger, and failed in 2 of 2 runs without the fix.
