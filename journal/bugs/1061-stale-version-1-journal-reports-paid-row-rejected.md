@@ -30,6 +30,8 @@ If the other copy paid a *correction* under rule version 1, the search did not f
 
 **Test.** `test_bug_1061_row_that_version_1_corrected_is_not_paid_again`.
 
-**Cost** (counted). On a chain with other traffic, nearly every such retry or correction is refused, and the row needs `--cancel` and a new batch. On an idle chain the run reads every block from the result through 1,024 heights after the upgrade.
+**Cost** (counted). On a chain with other traffic, nearly every such retry or correction is refused, and the row needs `--cancel`, a look at the statements and a new batch. On an idle chain the run reads every block from the result through 1,024 heights after the upgrade.
 
-**Limit.** A stale journal still reports the original as `rejected`, because that row itself was not paid.
+The first fix still reported the original as `rejected`, and its error advised paying such rows in a new batch. With a stale journal, that paid the row beside its correction.
+The same check now precedes the report, so the row is `unknown`, and the error refers to the senders' statements. The cost is that the latest journal also gives `unknown` on a chain with other traffic:
+nothing shows that a journal is the latest.

@@ -12,4 +12,4 @@ Found by a model tester. It is a remaining case of bugs 109 and 1118.
 
 **Cost** (counted). One more small file for each batch, which each run writes. A new batch reads each linked journal up to its id once more.
 
-**Limit.** If only an earlier release has run the batch and its journal was moved, this machine has no record of the id.
+[Bug 1155](1155-moved-journal-of-earlier-release-pays-again.md) covers the moved journal of an earlier release.

@@ -66,7 +66,10 @@ def test_bug_1061_row_that_version_1_corrected_is_not_paid_again(correction_send
         cluster.wait_for_blocks(0, 3)
         assert cluster.get_balance(RECIPIENT) - initial_balance == AMOUNT - 1
         assert pay_rows(cluster, "a", rows, "--journal=journal --retry-rejected") == 3
-        assert pay_rows(cluster, "a", ORIGINAL_ROWS, "--journal=journal --cancel") == 1
+        # A user would pay a `rejected` row in a new batch.
+        for flags in ("", "--cancel"):
+            exit_status = pay_rows(cluster, "a", ORIGINAL_ROWS, f"--journal=journal {flags}")
+            assert (exit_status, read_row_statuses(cluster, "a")) == (3, ["unknown"])
         assert pay_rows(cluster, "a", rows, "--journal=journal --retry-rejected") == 3
         assert cluster.get_balance(RECIPIENT) - initial_balance == AMOUNT - 1
 

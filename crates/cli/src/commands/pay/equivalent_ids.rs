@@ -2,7 +2,7 @@
 //!
 //! An id is never normalized: earlier releases accepted every form, and their batches would be paid again.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 use std::fs::File;
 use std::path::{Path, PathBuf};
 
@@ -11,8 +11,9 @@ use icu_normalizer::{ComposingNormalizerBorrowed, DecomposingNormalizerBorrowed}
 use icu_properties::CodePointSetData;
 use icu_properties::props::DefaultIgnorableCodePoint;
 use qledger_client::{CheckOptions, Client, Payment, TransactionOutcome};
-use qledger_types::{Hash, HashTag};
+use qledger_types::{AccountId, Hash, HashTag};
 
+use super::attempt::Attempt;
 use super::batch::Registration;
 use super::input::PaymentRow;
 use super::journal::Journal;
@@ -54,6 +55,8 @@ fn replace_confusables(text: &str) -> String {
     let replace_character =
         |character: char| match String::from_iter(unicode_security::skeleton(&character.to_string())) {
             _ if character.is_ascii() => character.to_string(),
+            // UTS #39 merges sigma with omicron, and several Thai consonants, which their readers distinguish.
+            _ if matches!(character, '\u{3c3}' | '\u{e01}'..='\u{e2e}') => character.to_string(),
             // The prototype of `I` is `l`.
             prototype if prototype == "l" && character.is_uppercase() => "I".into(),
             prototype => prototype,
@@ -96,9 +99,10 @@ pub fn check_new_batch_id(batch_id: &str) -> Result<()> {
 
 /// Returns whether the journal at `own_path`, or one in `directories` with a sender of `rows`, has attempts under exactly
 /// `batch_id`. If none has, it fails if any has attempts under an equivalent id. A `chain_id` excludes the journals of
-/// other chains.
+/// other chains. `is_named` is whether `--journal` gave `own_path`, which declares other senders' batches unrelated.
 pub fn check_journaled_ids(
     own_path: &Path,
+    is_named: bool,
     directories: &[&Path],
     chain_id: Option<Hash>,
     batch_id: &str,
@@ -121,7 +125,10 @@ pub fn check_journaled_ids(
         match journal.as_ref().unwrap_or(&prefix).get_batch_id() {
             _ if journal.as_ref().is_some_and(|journal| journal.get_attempts().is_empty()) => {}
             Some(used_id) if used_id != batch_id => {
-                conflict = Some((path, describe_equivalent_id(batch_id, Some(used_id))))
+                let may_be_related = journal.as_ref().is_none_or(|journal| is_related(journal, rows));
+                if !is_named || path == own_path || may_be_related {
+                    conflict = Some((path, describe_equivalent_id(batch_id, Some(used_id))));
+                }
             }
             _ if journal
                 .as_ref()
@@ -136,6 +143,13 @@ pub fn check_journaled_ids(
         Some((path, message)) => bail!("{message}. The existing batch has the journal {}", path.display()),
         None => Ok(false),
     }
+}
+
+/// Whether `journal` has a sender of `rows`, or the recipient and amount of one, as after a wrong `--from`.
+fn is_related(journal: &Journal, rows: &[PaymentRow]) -> bool {
+    let credits: HashSet<_> = rows.iter().map(|row| (row.payment.to, row.payment.amount)).collect();
+    let mut journaled_rows = journal.get_attempts().iter().map(Attempt::get_row);
+    has_sender(&journal.list_senders(), rows) || journaled_rows.any(|row| credits.contains(&(row.to, row.amount)))
 }
 
 /// The checks of `batch_id` that need no network. `is_named` is whether `--journal` gave `journal_path`.
@@ -155,7 +169,7 @@ pub fn check_id_offline(
         journal.is_some_and(|journal| journal.get_batch_id().is_none() && !journal.get_attempts().is_empty());
     let directories = [input_path.parent(), journal_path.parent(), client.and_then(Client::get_state_directory)];
     let directories = Vec::from_iter(directories.into_iter().flatten());
-    check_journaled_ids(journal_path, &directories, client.map(Client::get_chain_id), batch_id, rows)
+    check_journaled_ids(journal_path, is_named, &directories, client.map(Client::get_chain_id), batch_id, rows)
         .and_then(|is_known| if is_known || is_version_1 { Ok(()) } else { check_new_batch_id(batch_id) })
         .context("only an existing batch can have this id, and --dry-run does not read the ledger")
 }
@@ -186,13 +200,13 @@ fn list_equivalent_ids(batch_id: &str) -> BTreeSet<String> {
 }
 
 impl Sender {
-    /// Fails if a sender has the marker of a batch with an equivalent id, which an earlier release may have accepted.
-    pub async fn check_equivalent_ids(&self, registration: &Registration) -> Result<()> {
-        if !allows_earlier_releases(&self.client.get_window()?) {
+    /// Fails if one of `senders` has the marker of an equivalent id, which an earlier release may have accepted.
+    pub async fn check_equivalent_ids(&self, registration: &Registration, senders: &[AccountId]) -> Result<()> {
+        if senders.is_empty() || !allows_earlier_releases(&self.client.get_window()?) {
             return Ok(());
         }
         let (unused_through, equivalent_ids) = (self.get_bound().await?, list_equivalent_ids(&self.batch_id));
-        let senders = registration.get_senders().iter().take(MARKED_SENDER_COUNT);
+        let senders = senders.iter().take(MARKED_SENDER_COUNT);
         let (ids, mut markers): (Vec<_>, Vec<_>) = senders
             .flat_map(|from| equivalent_ids.iter().map(move |id| (*from, id)))
             .map(|(from, id)| (id, Payment { unused_through, ..registration.build_marker(from, id) }))
@@ -213,7 +227,11 @@ impl Sender {
 
     /// The id markers that the ledger lacks. Each consumes the marker reference of a folded form of the id, so consensus
     /// admits one of several equivalent ids for each sender. Fails if another id has one of those references.
-    pub async fn find_missing_id_markers(&self, registration: &Registration) -> Result<Vec<Payment>> {
+    pub async fn find_missing_id_markers(
+        &self,
+        registration: &Registration,
+        senders: &[AccountId],
+    ) -> Result<Vec<Payment>> {
         let hash = Hash::from_value(HashTag::BatchContent, &self.batch_id);
         let digest = u64::from_le_bytes(*hash.0.first_chunk().expect("a digest has 32 bytes"));
         let deadline_ms = (ID_MARKER_PREFIX << ID_DIGEST_BITS) | (digest % (1 << ID_DIGEST_BITS));
@@ -221,7 +239,7 @@ impl Sender {
         for folded_id in list_folded_ids(&self.batch_id).iter().filter(|id| **id != self.batch_id) {
             let build_marker =
                 |from: &_| Payment { unused_through, deadline_ms, ..registration.build_marker(*from, folded_id) };
-            markers.extend(registration.get_senders().iter().map(build_marker));
+            markers.extend(senders.iter().map(build_marker));
         }
         if markers.is_empty() {
             return Ok(markers);
@@ -275,6 +293,8 @@ mod tests {
             ("\u{412}\u{41d}", "\u{432}\u{43d}"),
             ("Stra\u{df}e", "STRASSE"),
             ("\u{130}zmir", "izmir"),
+            ("\u{39f}\u{3a3}", "\u{3bf}\u{3c2}"),
+            ("a-\u{3a3}", "a-\u{3c3}"),
         ] {
             assert!(are_ids_equivalent(first_id, second_id), "{first_id} and {second_id}");
         }

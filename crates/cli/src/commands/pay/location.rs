@@ -94,8 +94,33 @@ pub fn check_earlier_senders(state_directory: &Path, batch_id: &str, rows: &[Pay
             check_shared_sender(&journal.list_senders(), Some(&path), rows)?;
         }
     }
-    let senders = SenderRecord::from_batch_id(state_directory, batch_id, &[]).read_senders()?;
-    check_shared_sender(&senders.unwrap_or_default(), None, rows)
+    let Some(record) = SenderRecord::from_batch_id(state_directory, batch_id, &[]).read_stored()? else {
+        return Ok(());
+    };
+    ensure!(
+        !record.has_unknown_senders,
+        "an earlier release has used this batch id on this machine, but no linked journal has its rows, so its senders \
+         are unknown. Nothing was sent. If this file is a version of that batch, check --from, and add --journal with \
+         that journal. Only if that run sent nothing, or this is another sender's batch, name a new --journal"
+    );
+    check_shared_sender(&record.senders, None, rows)
+}
+
+/// Creates the record of `batch_id` unless it exists. It must precede this run's journal and link, so that a link
+/// without a record is always that of an earlier release.
+pub fn create_sender_record(journal_path: &Path, state_directory: &Path, batch_id: &str) -> Result<()> {
+    let mut record = SenderRecord::from_batch_id(state_directory, batch_id, &[]);
+    if record.path.try_exists()? {
+        return Ok(());
+    }
+    let link_path = state_directory.join(format_batch_name(batch_id));
+    if let Ok(target) = link_path.read_link() {
+        let journal = read_journal(&target).ok().flatten().filter(|journal| journal.get_batch_id() == Some(batch_id));
+        record.senders = journal.as_ref().map(Journal::list_senders).unwrap_or_default();
+        // Another journal without attempts may have replaced the link to the one that paid.
+        record.has_unknown_senders = record.senders.is_empty() && (journal.is_none() || target != journal_path);
+    }
+    record.save_senders()
 }
 
 fn read_journal(path: &Path) -> Result<Option<Journal>> {
@@ -148,6 +173,9 @@ pub struct SenderRecord {
     path: PathBuf,
     version: u32,
     senders: BTreeSet<AccountId>,
+    /// An earlier release has linked a journal of the batch, which is lost.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    has_unknown_senders: bool,
 }
 
 impl SenderRecord {
@@ -156,7 +184,12 @@ impl SenderRecord {
         credits.sort_unstable();
         let name = Reference::from(Hash::from_value(HashTag::BatchContent, &(batch_id, credits)));
         let senders = rows.iter().map(|row| row.from).collect();
-        Self { path: state_directory.join(format!("batch-{name}.json")), version: 1, senders }
+        Self {
+            path: state_directory.join(format!("batch-{name}.json")),
+            version: 1,
+            senders,
+            has_unknown_senders: false,
+        }
     }
 
     /// A record that every file of the batch finds, whatever its recipients and amounts.
@@ -164,17 +197,17 @@ impl SenderRecord {
         Self { senders: rows.iter().map(|row| row.from).collect(), ..Self::new(state_directory, batch_id, &[]) }
     }
 
-    fn read_senders(&self) -> Result<Option<BTreeSet<AccountId>>> {
+    fn read_stored(&self) -> Result<Option<Self>> {
         if !self.path.try_exists()? {
             return Ok(None);
         }
         let stored: Self = read_json(&self.path)?;
         check_version(&self.path, stored.version, self.version)?;
-        Ok(Some(stored.senders))
+        Ok(Some(stored))
     }
 
     pub fn check_senders(&self) -> Result<()> {
-        let Some(stored_senders) = self.read_senders()? else { return Ok(()) };
+        let Some(Self { senders: stored_senders, .. }) = self.read_stored()? else { return Ok(()) };
         ensure!(
             stored_senders == self.senders,
             "this batch id was already used for the same recipients and amounts, from the accounts {:?}. Correct the \

@@ -35,7 +35,7 @@ use self::equivalent_ids::{RefusedIdError, check_id_offline, check_journaled_ids
 pub use self::input::read_payments;
 use self::input::{PaymentRow, sum_amounts};
 use self::journal::{Journal, may_hold_attempts};
-use self::location::{find_journal, get_default_path, has_journal, link_journal};
+use self::location::{create_sender_record, find_journal, get_default_path, has_journal, link_journal};
 use self::numbering::pair_rows;
 use self::report::{ReportOptions, Status, has_version_1_results, prepare_result_file, write_results};
 use self::sender::Sender;
@@ -142,9 +142,11 @@ fn pay_file(arguments: &Arguments, input_path: &Path, journal_path: &mut PathBuf
     }
     let directories = [input_path.parent(), journal_path.parent(), Some(state_directory)];
     let directories = Vec::from_iter(directories.into_iter().flatten());
-    let id_check = check_journaled_ids(journal_path, &directories, Some(client.get_chain_id()), &batch_id, &rows);
+    let (is_named, chain_id) = (arguments.journal.is_some(), Some(client.get_chain_id()));
+    let id_check = check_journaled_ids(journal_path, is_named, &directories, chain_id, &batch_id, &rows);
     let id_conflict = id_check.err().map(|error| error.to_string());
     prepare_result_file(&result_path).context("nothing was sent")?;
+    create_sender_record(journal_path, state_directory, &batch_id)?;
     let open_journal = if id_conflict.is_some() { Journal::open_without_storing_id } else { Journal::open };
     let journal = open_journal(journal_path, client.get_chain_id(), &batch_id)
         .and_then(|journal| link_journal(journal_path, state_directory, &batch_id).map(|()| journal))

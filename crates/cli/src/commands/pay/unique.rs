@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::{Arc, OnceLock};
 
-use anyhow::{Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use qledger_client::{CheckOptions, Payment, TransactionOutcome};
 use qledger_types::Height;
 
@@ -70,15 +70,19 @@ impl Sender {
         }
         if !has_marker {
             mark_unknown(self.check_unmarked_senders().await)?;
-            mark_unknown(self.check_equivalent_ids(&registration).await)?;
         }
+        // Any marker of the batch proves that its id was checked for the senders of the first file, but for no other.
+        let mut new_senders = Vec::from_iter(markers.iter().map(|marker| marker.id.from));
+        let first_senders: HashSet<_> = registration.get_senders().iter().collect();
+        new_senders.retain(|from| !has_marker || !first_senders.contains(from));
+        mark_unknown(self.check_equivalent_ids(&registration, &new_senders).await)?;
         if !is_known_batch && !has_version_1_rows {
             mark_unknown(check_new_batch_id(&self.batch_id).map_err(|error| RefusedIdError(error.to_string()).into()))?;
         }
-        let id_markers =
-            if has_marker { Vec::new() } else { mark_unknown(self.find_missing_id_markers(&registration).await)? };
+        let id_markers = mark_unknown(self.find_missing_id_markers(&registration, &new_senders).await)?;
         if has_version_1_rows && !self.arguments.cancel {
-            mark_unknown(self.check_version_1_corrections(&orders).await)?;
+            let rows = Vec::from_iter(orders.iter().map(|order| order.row));
+            mark_unknown(self.check_version_1_corrections(&rows).await.context("no row was sent"))?;
         }
         if !self.arguments.cancel && orders.iter().any(|order| order.generation > 0) {
             mark_unknown(self.check_unrecorded_rows(&registration, false).await)?;
@@ -149,6 +153,7 @@ impl Sender {
             let (_, has_version_1_rows) = self.build_registration();
             if has_version_1_rows {
                 self.check_version_1_history(rejected_rows.clone(), true).await?;
+                self.check_version_1_corrections(&rejected_rows).await?;
             }
         }
         if self.has_added_row(rejected_rows.into_iter()) {

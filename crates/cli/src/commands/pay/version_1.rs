@@ -1,6 +1,6 @@
 //! Rows that an earlier release signed under rule version 1. Their references were random, so no lookup finds them.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -15,18 +15,21 @@ use super::matching::map_current_attempts;
 use super::sender::{MAX_CONCURRENT_CHUNKS, Sender};
 use super::unrecorded::MAX_CONCURRENT_SEARCHES;
 
-/// A transfer of rule version 1 equals a row. A repetition of the command finds it again.
+/// A transfer of rule version 1 may have paid a row. A repetition of the command finds it again.
 #[derive(Debug, thiserror::Error)]
-#[error(
-    "this batch may have been paid under rule version 1: account {from} paid {amount} to account {to} in block \
-     {height}. Continue that batch with its latest --journal. If this one was created after that block, give its \
-     --created-at"
-)]
-pub struct Version1PaymentError {
-    from: AccountId,
-    to: AccountId,
-    amount: u64,
-    height: Height,
+pub enum Version1PaymentError {
+    #[error(
+        "this batch may have been paid under rule version 1: account {from} paid {amount} to account {to} in block \
+         {height}. Continue that batch with its latest --journal. If this one was created after that block, give its \
+         --created-at"
+    )]
+    EqualTransfer { from: AccountId, to: AccountId, amount: u64, height: Height },
+    #[error(
+        "the journal lacks the transfer {id} in block {height}, and any later one may be such a payment too. This \
+         batch can neither pay that row nor report it as rejected. Stop the batch with --cancel, unless you have. Then \
+         pay a row in a new batch only if the senders' statements show no version of it"
+    )]
+    UnknownTransfer { id: TransactionId, height: Height },
 }
 
 impl Sender {
@@ -95,17 +98,17 @@ impl Sender {
         while let Some(payment) = results.next().await {
             let message = "cannot verify that the batch was not paid under rule version 1; give its --created-at";
             if let Some(ReceiptView { from, to: Some(to), amount, height, .. }) = payment.context(message)? {
-                bail!(Version1PaymentError { from, to, amount: amount.0, height });
+                bail!(Version1PaymentError::EqualTransfer { from, to, amount: amount.0, height });
             }
         }
         Ok(())
     }
 
-    /// Fails if another copy may have paid a correction under rule version 1, of the row of one of `orders` or of a row
-    /// that the file lacks. A correction can change every field, so any transfer after that row's result may be one.
-    pub async fn check_version_1_corrections(&self, orders: &[Order]) -> Result<()> {
-        let rows = orders.iter().map(|order| order.row).chain(self.list_original_rows());
-        let group_ids: HashSet<_> = rows.map(RowId::get_group_id).collect();
+    /// Fails if another copy may have paid, under rule version 1, another version of one of `rows` or of a row that the
+    /// file lacks. An edit can change every field, so any transfer of that time may be one.
+    pub async fn check_version_1_corrections(&self, rows: &[RowId]) -> Result<()> {
+        let all_rows = rows.iter().copied().chain(self.list_original_rows());
+        let group_ids: HashSet<_> = all_rows.map(RowId::get_group_id).collect();
         let find_result_height = |attempt: &Attempt| {
             let transaction = attempt.get_transaction().filter(|_| group_ids.contains(&attempt.get_row()))?;
             let is_expired = attempt.resolution == Some(Resolution::Expired);
@@ -113,17 +116,17 @@ impl Sender {
             Some((height, attempt.get_row()))
         };
         let first_result = self.journal.lock().get_attempts().iter().filter_map(find_result_height).min();
-        let Some((result_height, row)) = first_result.filter(|_| !orders.is_empty()) else { return Ok(()) };
+        let scan_start = first_result.into_iter().chain(self.find_added_row(rows)).min();
+        let Some((start_height, row)) = scan_start.filter(|_| !rows.is_empty()) else { return Ok(()) };
         let Some((bound, last_height)) = self.fetch_version_1_heights().await? else { return Ok(()) };
-        let (first_height, journaled_ids) = (result_height.max(bound) + 1, self.list_version_1_ids());
+        let (first_height, journaled_ids) = (start_height.max(bound) + 1, self.list_version_1_ids());
         if first_height > last_height {
             return Ok(());
         }
         let RowId { from, to, amount, .. } = row;
         let message = format!(
-            "cannot verify that no copy of this journal paid a correction of this row under rule version 1: from {from}, \
-             to {to}, amount {amount}. Nothing was sent. Run the latest version of the file with --cancel and its latest \
-             --journal, and pay the rows that are then rejected in a new batch"
+            "cannot verify that no copy of this journal paid another version of this row under rule version 1: from \
+             {from}, to {to}, amount {amount}"
         );
         let is_unknown_transfer = |receipt: &&Receipt| {
             receipt.is_settled()
@@ -134,10 +137,25 @@ impl Sender {
         let mut blocks = self.client.stream_blocks(first_height..=last_height);
         while let Some((header, receipts)) = blocks.try_next().await.with_context(|| message.clone())? {
             if let Some(Receipt { id, .. }) = receipts.iter().find(is_unknown_transfer) {
-                bail!("{message}. The journal lacks the later transfer {id} in block {}", header.height);
+                return Err(Version1PaymentError::UnknownTransfer { id: *id, height: header.height }).context(message);
             }
         }
         Ok(())
+    }
+
+    /// One of `rows` that the journal has not signed under rule version 1, after a height that precedes every such signing.
+    fn find_added_row(&self, rows: &[RowId]) -> Option<(Height, RowId)> {
+        let (journal, mut row_counts) = (self.journal.lock(), HashMap::<RowId, u32>::new());
+        for attempt in journal.get_attempts() {
+            if attempt.get_transaction().is_some() && attempt.replaced_index.is_none() {
+                *row_counts.entry(attempt.get_row()).or_default() += 1;
+            }
+        }
+        let row =
+            rows.iter().find(|row| row_counts.get(&row.get_group_id()).is_none_or(|count| row.occurrence >= *count))?;
+        let transactions = journal.get_attempts().iter().filter_map(Attempt::get_transaction);
+        let expiry_height = transactions.map(|transaction| transaction.body.expiry_height.get()).min()?;
+        Some((expiry_height.saturating_sub(MAX_LIFETIME), *row))
     }
 
     /// The batch's bound, and the last height that can execute a row of version 1. `None` if the bound excludes such rows.
