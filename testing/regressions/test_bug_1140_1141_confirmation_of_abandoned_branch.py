@@ -65,6 +65,16 @@ def test_bug_1140_progress_of_another_branch_is_not_resumed(cluster: Cluster) ->
         assert result.returncode == 1 and "passed in an earlier run" not in result.stderr, result
 
 
+@pytest.mark.extended("takes about a minute")
+def test_bug_1149_stopped_node_does_not_pass_a_pruned_abandoned_branch(cluster: Cluster) -> None:
+    height, trusted_header = get_receipt_height(cluster), (cluster.directory / "trusted-header").read_text()
+    pattern = re.compile(rf"/v1/blocks/{height}\b")
+    url = start_http_proxy(cluster, lambda path, _, forward: PRUNED_RESPONSE if pattern.match(path) else forward(0))
+    command_line = f"audit abandoned --to-height={height} --trusted-header={trusted_header}"
+    result = cluster.try_command(command_line, nodes=[url, 3], machine="stopped")
+    assert result.returncode == 1 and "the listed nodes do not confirm it" in result.stderr, result
+
+
 @mark_known_bug(1141)
 def test_bug_1141_verify_refuses_a_pruned_receipt_of_the_abandoned_branch(cluster: Cluster) -> None:
     pattern = re.compile(rf"/v1/blocks/{get_receipt_height(cluster)}\b")

@@ -1,11 +1,12 @@
 //! Ties a proof or an archive to a recent trusted header. Certificates alone do not suffice, because former validator
 //! keys can certify another history from the same genesis.
 
+use std::pin::pin;
 use std::sync::Once;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
-use futures_util::future::select_ok;
+use futures_util::future::{Either, join_all, maybe_done, select, select_ok};
 use qledger_client::{ChainState, Client, ClientError, ClientOptions, ProofError, StateLocation, VerifiedHeader};
 use qledger_schema::ErrorCode;
 use qledger_types::{CertifiedHeader, Genesis, TrustedHeader};
@@ -13,7 +14,6 @@ use qledger_types::{CertifiedHeader, Genesis, TrustedHeader};
 use crate::connection::{NetworkArguments, run_async};
 use crate::output::print_progress;
 
-const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
 const NODE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A key rotation after the stored header is unknown offline, so this bounds the age of an undetected one.
 const MAX_STORED_HEADER_AGE: Duration = Duration::from_hours(24);
@@ -54,7 +54,7 @@ pub fn confirm_header(
                 let text = format!("{}, from the listed nodes", convert_header(&header));
                 return Ok(Confirmation { text, is_online: true });
             }
-            Ok(Err(error)) if error.is_fatal() || matches!(error, ClientError::Proof(_)) => return Err(error.into()),
+            Ok(Err(error)) if is_conclusive(&error) => return Err(error.into()),
             Ok(Err(error)) => (node_failure, node_error) = (error.to_string(), Some(error)),
             Err(error) if error.downcast_ref().is_some_and(ClientError::is_fatal) => return Err(error),
             Err(error) => node_failure = format!("{error:#}"),
@@ -81,7 +81,7 @@ pub fn confirm_header(
         )
     })?;
     if let Some(error) = node_error {
-        ensure!(!run_async(has_answering_node(network, &error))?, "the listed nodes do not confirm it: {error}");
+        ensure!(!run_async(has_answering_node(network, &error))?, describe_refusal(&error));
     }
     Ok(Confirmation { text: format!("{}, from the client state", convert_header(&header)), is_online: false })
 }
@@ -119,13 +119,29 @@ async fn compare_with_nodes(
         Err(error) => error,
     };
     if client.get_verified_height() == 0 {
-        ensure!(!has_answering_node(network, &error).await?, "the listed nodes do not confirm it: {error}");
+        ensure!(!has_answering_node(network, &error).await?, describe_refusal(&error));
         return Ok(None);
     }
     match client.get_latest_header().await.map(|head| convert_header(&head)) {
         Ok(head) if head.height < trusted.height => Err(anyhow::Error::new(error).context(NodesBehind { head })),
-        _ => Err(error.into()),
+        _ => Err(anyhow::anyhow!(describe_refusal(&error))),
     }
+}
+
+/// A timeout names each node that failed, with its error.
+fn describe_refusal(error: &ClientError) -> String {
+    let advice = match error {
+        ClientError::Timeout { .. } => {
+            "; a height counts as pruned only if every listed node reports that, so start or omit a stopped node"
+        }
+        _ => "",
+    };
+    format!("the listed nodes do not confirm it: {error}{advice}")
+}
+
+/// Whether no other source of confirmation may override `error`.
+pub fn is_conclusive(error: &ClientError) -> bool {
+    error.is_fatal() || matches!(error, ClientError::Proof(_))
 }
 
 pub fn is_pruned(error: &ClientError) -> bool {
@@ -138,8 +154,22 @@ async fn has_answering_node(network: &NetworkArguments, error: &ClientError) -> 
     let requests = nodes.iter().map(|node| {
         Box::pin(async { node.get_status().await.map(drop).or_else(|error| error.get_code().map(drop).ok_or(())) })
     });
-    Ok(error.get_code().is_some()
-        || matches!(tokio::time::timeout(REPORT_TIMEOUT, select_ok(requests)).await, Ok(Ok(_))))
+    Ok(error.get_code().is_some() || matches!(tokio::time::timeout(NODE_TIMEOUT, select_ok(requests)).await, Ok(Ok(_))))
+}
+
+/// The unverified head of each listed node that answers, by descending height. Fails if one answers with an error code.
+pub async fn list_node_heads(network: &NetworkArguments) -> Result<Vec<TrustedHeader>> {
+    let nodes = network.build_raw_clients()?;
+    let mut heads = Vec::new();
+    for result in join_all(nodes.iter().map(|node| tokio::time::timeout(NODE_TIMEOUT, node.get_status()))).await {
+        match result {
+            Ok(Ok(status)) => heads.push(TrustedHeader { height: status.height, block_hash: status.block_hash }),
+            Ok(Err(error)) if error.get_code().is_some() => return Err(error.into()),
+            _ => {}
+        }
+    }
+    heads.sort_by_key(|head| std::cmp::Reverse(head.height));
+    Ok(heads)
 }
 
 async fn confirm_with_nodes(client: &Client, certified: &CertifiedHeader) -> Result<VerifiedHeader, ClientError> {
@@ -152,8 +182,19 @@ pub async fn read_with_halt_fallback(
     read: impl AsyncFn() -> Result<VerifiedHeader, ClientError>,
 ) -> Result<VerifiedHeader, ClientError> {
     static WARNING: Once = Once::new();
-    match read().await {
-        Err(error) if is_read_barrier_blocked(client, &error).await => {
+    // The report needs no quorum. It runs concurrently, so that a slow node has the whole timeout for it.
+    let (first_read, mut report) = (pin!(read()), pin!(maybe_done(client.get_halt_report())));
+    let result = match select(first_read, report.as_mut()).await {
+        Either::Left((result, _)) => result,
+        Either::Right(((), first_read)) => first_read.await,
+    };
+    let has_report = async {
+        report.as_mut().await;
+        matches!(report.as_mut().take_output(), Some(Ok(_)))
+    };
+    match result {
+        // A node answers, but the first read of a client without a stored header fails, as in a halt.
+        Err(error) if error.is_retryable() && client.get_verified_height() == 0 && has_report.await => {
             // It verifies a header without the barrier. Later reads have that height as `min_height`, and need none.
             client.get_recent_membership().await?;
             let header = match read().await {
@@ -170,13 +211,6 @@ pub async fn read_with_halt_fallback(
         }
         result => result,
     }
-}
-
-/// Whether a node answers, but the first read of a client without a stored header fails, as in a halt.
-async fn is_read_barrier_blocked(client: &Client, error: &ClientError) -> bool {
-    error.is_retryable()
-        && client.get_verified_height() == 0
-        && matches!(tokio::time::timeout(REPORT_TIMEOUT, client.get_halt_report()).await, Ok(Ok(_)))
 }
 
 /// A client of the listed nodes that neither reads nor writes the stored state.

@@ -23,9 +23,9 @@ use self::progress::{Progress, RangeReport};
 use self::source::Source;
 use super::executor::{BuiltInExecutor, resolve_program};
 use super::genesis::locate_checkpoint;
-use crate::connection::NetworkArguments;
+use crate::connection::{NetworkArguments, run_async};
 use crate::output::{print_line, print_progress};
-use crate::trust::{NodesBehind, confirm_header};
+use crate::trust::{NodesBehind, confirm_header, is_conclusive, list_node_heads};
 
 const MAX_EXECUTOR_THREADS: usize = 8;
 
@@ -87,8 +87,8 @@ pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
     let mut source = Source::open(&arguments.source, chain_id)?;
     let mut last_height = arguments.to_height.or(source.find_last_height()?).context("the archive holds no block")?;
     let mut anchor = Anchor::from_trusted_header(arguments.network.trusted_header, &mut source)?;
-    // A data directory has one history, so it needs its anchor only at the end.
-    if matches!(source, Source::Store(_)) && anchor.get_height() < last_height {
+    // The nodes may prune `last_height` during the re-execution.
+    if anchor.get_height() < last_height {
         anchor.query_nodes(&arguments.network, &genesis, &mut source, last_height)?;
     }
     let mut branch = None;
@@ -410,11 +410,16 @@ impl Auditor {
                 );
             }
         }
-        let confirmation =
-            match confirm_header(&self.arguments.network, &self.genesis, certified, |_| trusted.is_some()) {
-                Ok(confirmation) => confirmation,
-                Err(error) => return self.confirm_trusted_heights(&mut source, last.height, error),
-            };
+        let confirmation = match confirm_header(&self.arguments.network, &self.genesis, certified, |_| {
+            trusted.is_some()
+        }) {
+            Ok(confirmation) => confirmation,
+            Err(error) if error.downcast_ref().is_some_and(is_conclusive) => return Err(error),
+            Err(error) if error.is::<NodesBehind>() => {
+                return self.confirm_trusted_heights(&mut source, last.height, error);
+            }
+            Err(error) => return self.confirm_descendant(last, trusted).map(|text| (last.height, text)).ok_or(error),
+        };
         let is_online = confirmation.is_online || self.anchor.has_node_header;
         if has_node_link || is_online && self.link_to_nodes(&mut source, last)? {
             return Ok((last.height, confirmation.text));
@@ -438,7 +443,29 @@ impl Auditor {
         Ok((last.height, confirmation.text))
     }
 
-    /// Returns `error` unless the nodes' head is an ancestor of the trusted header, which then proves the heights up to
+    /// Confirms a later block of the listed nodes that descends from `last`, and returns the header that confirms it.
+    /// The request for `last` itself times out if one node is stopped and the others have pruned it.
+    /// `trusted` is the trusted header, if it is in one history with `last`.
+    fn confirm_descendant(&self, last: TrustedHeader, trusted: Option<TrustedHeader>) -> Option<String> {
+        // Without a trusted header, the search at the start has run, and shows whether a node answers.
+        if trusted.is_none() && !self.anchor.has_node_header {
+            return None;
+        }
+        // A new search from the source's end, because the nodes may have pruned an earlier anchor.
+        let (network, mut source, mut anchor) = (&self.arguments.network, self.open_source().ok()?, Anchor::default());
+        anchor.query_nodes(network, &self.genesis, &mut source, Height::MAX).ok()?;
+        let block = anchor.node_block.filter(|block| block.height > last.height)?;
+        let certified = source.read_certified_header(block.height).ok()??;
+        let mut is_ancestor =
+            |header: TrustedHeader| source.trace_ancestors(block, header.height).is_ok_and(|own| own == header);
+        let text = match trusted.filter(|trusted| trusted.height <= last.height || is_ancestor(*trusted)) {
+            Some(trusted) => format!("{trusted}, from --trusted-header, and {block}, from the listed nodes"),
+            None => confirm_header(network, &self.genesis, &certified, |_| false).ok()?.text,
+        };
+        is_ancestor(last).then_some(text)
+    }
+
+    /// Returns `error` unless each node's head is an ancestor of the trusted header, which then proves the heights up to
     /// its own. Like [`Self::confirm_tip`] otherwise.
     fn confirm_trusted_heights(
         &self,
@@ -451,6 +478,15 @@ impl Auditor {
             && self.anchor.mismatch_height.is_none()
             && source.trace_ancestors(trusted, head.height)? == *head
         {
+            // `head` may omit a slow node, which can be on another branch.
+            let mut ancestor = trusted;
+            for node_head in run_async(list_node_heads(&self.arguments.network))? {
+                ancestor = source.trace_ancestors(ancestor, node_head.height)?;
+                ensure!(
+                    ancestor == node_head,
+                    "a listed node reports the head {node_head}, expected an ancestor of the trusted header {trusted}"
+                );
+            }
             return Ok((trusted.height.min(last_height), format!("{trusted}, from --trusted-header ({error:#})")));
         }
         Err(error)

@@ -100,8 +100,12 @@ async fn find_network_block(
     let latest = read_with_halt_fallback(client, async || client.get_latest_header().await).await?;
     let max_height = anchor.gap_height.map_or(stored_height, |height| height - 1).min(latest.height);
     let (mut height, mut step) = (last_height.min(max_height), SEGMENT_HEIGHTS);
-    while height < max_height && client.get_header(height).await.is_err_and(|error| is_pruned(&error)) {
-        (height, step) = (height.saturating_add(step).min(max_height), step.saturating_mul(2));
+    while height < max_height
+        && let Err(error) = client.get_header(height).await
+    {
+        // If a listed node is stopped, each pruned height costs a timeout.
+        let next_height = if is_pruned(&error) { height.saturating_add(step) } else { max_height };
+        (height, step) = (next_height.min(max_height), step.saturating_mul(2));
     }
     // A binary search would take a missing pack for the end of the branch.
     while height > 0 {

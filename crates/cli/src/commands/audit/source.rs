@@ -90,11 +90,18 @@ impl Source {
     }
 
     pub fn read_header(&mut self, height: Height) -> Result<Option<Header>> {
+        Ok(self.read_certified_header(height)?.map(|certified| certified.header))
+    }
+
+    pub fn read_certified_header(&mut self, height: Height) -> Result<Option<CertifiedHeader>> {
         let finalized = match self {
             Self::DataDirectory { archive, .. } => archive.read_block(height)?,
             Self::Store(listing) => listing.read_block(height)?.map(|(finalized, _)| finalized),
         };
-        Ok(finalized.map(|finalized| finalized.block.header.clone()))
+        Ok(finalized.map(|finalized| CertifiedHeader {
+            header: finalized.block.header.clone(),
+            certificate: finalized.certificate.clone(),
+        }))
     }
 
     /// Returns the parent of `block`, or `None` if the source lacks it. Later reads of that height return this block.
