@@ -18,5 +18,10 @@ stopped before the rotation, after it, or after that node (1 run each). A standb
 
 ## Open
 
-By reading, the batches are still lost if the node restarts between storing the two rotations, or catches up before the second one is recorded. Nothing then shows that the lane will be its own.
+The batches are still lost in two cases (measured: none of 100 transfers settled within 25 s). Each has an expected-failure test in the same file, whose passing tests are the controls.
+
+- The node stores the first rotation under its old key, stops, and starts with the newest key after the second. By reading, `Takeovers::new` keeps no batches for a key that the stored membership lacks.
+- It starts with the newest key as an observer, and catches up before the second rotation is recorded.
+
+No fix was attempted. In both cases, nothing in the node's membership shows that the lane will be its own.
 Keeping every cleared lane for an hour on every observer would cover that, but prevents the pruning of the batch log (bug 322).
