@@ -11,7 +11,7 @@ A model tester found it as a remaining case of bug 1112. 04284e4 has it too.
 
 **Options** (by reasoning). Refusing a ready one too would cover a program that hangs in each execution. But only a result resets the count, so a repaired program could stay refused during a halt.
 
-**Limit** (by reading). A cross-check is accepted before its third failure, and between a successful import and its next failure.
+**Limit** (by reading). A cross-check is accepted before its third failure, and between a successful import and its next failure. That is open as [bug 1164](1164-swap-promotes-faulty-cross-check.md).
 
 **Cost** (by reading). After a repair of the program's file, a swap to it is refused until its restart, within 8 s, and its import.
 

@@ -3,7 +3,7 @@
 import shutil
 import sys
 import tomllib
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 
 from cluster import Cluster
@@ -11,7 +11,7 @@ from devnet_process import find_program
 
 
 class ExecutorFaultCluster(Cluster):
-    def install_proxies(self, *names: str) -> None:
+    def install_proxies(self, *names: str, indexes: Sequence[int] = ()) -> None:
         (self.directory / "faults").mkdir()
         script_path = shutil.copy(Path(__file__).with_name("executor_proxy.py"), self.directory / "faults")
         interpreter_path = Path(sys.executable).resolve()
@@ -19,7 +19,8 @@ class ExecutorFaultCluster(Cluster):
             self.set_fault(name, "")
             program = find_program(f"qledger-executor-{name}")
             arguments = ["-I", "-S", script_path, program, self.directory / "faults" / name]
-            self.configure_nodes({f"executors.{name}.path": interpreter_path, f"executors.{name}.arguments": arguments})
+            settings = {f"executors.{name}.path": interpreter_path, f"executors.{name}.arguments": arguments}
+            self.configure_nodes(settings, *indexes)
 
     def set_fault(self, name: str, fault: str) -> None:
         path = self.directory / "faults/next"

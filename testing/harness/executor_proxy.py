@@ -7,7 +7,7 @@ import time
 from pathlib import Path
 
 FRAME_HEADER = struct.Struct("<BQ")
-IMPORT_TYPE, EXECUTE_TYPES = 2, (8, 9)
+IMPORT_TYPE, COMMIT_TYPE, EXECUTE_TYPES = 2, 5, (8, 9)
 RESULT_BYTES = 96
 EXECUTION_DELAY_S = 0.1
 LONG_EXECUTION_DELAY_S = 1.5
@@ -20,9 +20,13 @@ def forward_frames(program: str, fault_path: Path) -> None:
     while header := sys.stdin.buffer.read(FRAME_HEADER.size):
         frame_type, length = FRAME_HEADER.unpack(header)
         payload, fault = sys.stdin.buffer.read(length), fault_path.read_text()
-        if (frame_type, fault) == (IMPORT_TYPE, "hung_import"):
+        if (frame_type, fault) == (IMPORT_TYPE, "hung_import") or (
+            frame_type in EXECUTE_TYPES and fault == "hung_execution"
+        ):
             sys.stdin.buffer.read()
             return
+        if (frame_type, fault) == (COMMIT_TYPE, "crashed_commit"):
+            sys.exit(1)
         if frame_type in EXECUTE_TYPES and fault == "slow_execution":
             time.sleep(EXECUTION_DELAY_S)
         if frame_type in EXECUTE_TYPES and fault == "long_execution":
