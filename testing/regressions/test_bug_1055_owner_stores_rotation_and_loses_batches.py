@@ -3,6 +3,7 @@
 import socket
 import socketserver
 import threading
+from collections.abc import Callable
 from contextlib import suppress
 
 import pytest
@@ -19,7 +20,7 @@ from regression import check_regression
 OWNER, PEERS, TRANSFER_COUNT = 3, (0, 1, 2), 100
 
 
-def copy_bytes(source, target, is_discarding):
+def copy_bytes(source: socket.socket, target: socket.socket, is_discarding: Callable[[], bool]) -> None:
     with suppress(OSError):
         while data := source.recv(1 << 16):
             if not is_discarding():
@@ -28,12 +29,12 @@ def copy_bytes(source, target, is_discarding):
         target.shutdown(socket.SHUT_RDWR)
 
 
-def start_uplink_proxy(cluster, peer, uplink_failure):
+def start_uplink_proxy(cluster: Cluster, peer: int, uplink_failure: threading.Event) -> None:
     """Connect OWNER and `peer` only through a proxy that discards OWNER's bytes while `uplink_failure` is set."""
     host, port = cluster.mesh_addresses[peer].split(":")
 
     class Handler(socketserver.BaseRequestHandler):
-        def handle(self):
+        def handle(self) -> None:
             with suppress(OSError), socket.create_connection((host, int(port))) as target:
                 start_call(copy_bytes, target, self.request, lambda: False)
                 copy_bytes(self.request, target, uplink_failure.is_set)

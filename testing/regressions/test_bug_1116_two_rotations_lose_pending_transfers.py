@@ -12,9 +12,9 @@ from regression import check_regression, mark_known_bug
 from test_bug_1055_owner_stores_rotation_and_loses_batches import OWNER, PEERS, TRANSFER_COUNT, start_uplink_proxy
 
 
-def is_stored_at_owner(cluster, transfer):
+def is_stored_at_owner(cluster: Cluster, transfer_data: bytes) -> bool:
     paths = cluster.get_data_directory(OWNER).glob("batches/*.log")
-    return any(transfer.data[-24:] in path.read_bytes() for path in paths)
+    return any(transfer_data[-24:] in path.read_bytes() for path in paths)
 
 
 def store_transfers_only_at_owner(cluster: Cluster, uplink_failure: threading.Event) -> int:
@@ -28,7 +28,7 @@ def store_transfers_only_at_owner(cluster: Cluster, uplink_failure: threading.Ev
     transfers = [sender.sign_transaction(height) for _ in range(TRANSFER_COUNT)]
     uplink_failure.set()
     assert {result.outcome for result in submit_transactions(cluster, OWNER, transfers)} == {"pending"}
-    wait_for_value(lambda: is_stored_at_owner(cluster, transfers[-1]))
+    wait_for_value(lambda: is_stored_at_owner(cluster, transfers[-1].data))
     return balance
 
 
