@@ -62,6 +62,8 @@ pub(crate) struct VerifiedChain {
     pub committed_height: Height,
     /// The head before the first of the surveys that have not succeeded. It is not yet compared with later heads (K3).
     pub uncompared_head: Option<Arc<CertifiedHeader>>,
+    /// The highest header of the last successful survey. The next one compares it, because calls advance the head (K3).
+    pub surveyed_head: Option<Arc<CertifiedHeader>>,
 }
 
 /// Verifies one epoch's headers without borrowing the chain, so that no lock is held during signature checks.
@@ -121,6 +123,7 @@ impl VerifiedChain {
             certificates: BTreeMap::new(),
             committed_height: 0,
             uncompared_head: None,
+            surveyed_head: None,
         })
     }
 
@@ -173,6 +176,11 @@ impl VerifiedChain {
     /// `None` at genesis.
     pub fn get_certified_head(&self) -> Option<Arc<CertifiedHeader>> {
         self.certificates.last_key_value().map(|(_, certified)| Arc::clone(certified))
+    }
+
+    /// The lowest cached certificate from `height` on.
+    pub fn find_certified_from(&self, height: Height) -> Option<Arc<CertifiedHeader>> {
+        self.certificates.range(height..).next().map(|(_, certified)| Arc::clone(certified))
     }
 
     /// The lowest height whose certificate suffices. A lower header needs a hash chain to a higher one.
@@ -310,8 +318,8 @@ impl VerifiedChain {
 
     /// Pairs `certified` with the lowest cached certificate that vouches for the cached header at `height`.
     fn build_conflict(&self, height: Height, certified: &CertifiedHeader) -> ProofError {
-        let (_, known) = self.certificates.range(height..).next().expect("the head has a certificate");
-        ProofError::from_conflict(known, certified)
+        let known = self.find_certified_from(height).expect("the head has a certificate");
+        ProofError::from_conflict(&known, certified)
     }
 
     /// `header` must be the result of verifying `certified`.

@@ -10,7 +10,9 @@ use qledger_types::{CertifiedHeader, Genesis, Height, TrustedHeader};
 
 use crate::chain::VerifiedChain;
 use crate::lease::Lease;
-use crate::store::{HeadSummary, LOCK_FILE_NAME, STATE_VERSION, Store, TrustedRecord, UncomparedRecord};
+use crate::store::{
+    HeadSummary, LOCK_FILE_NAME, STATE_VERSION, Store, TrustedRecord, UncomparedRecord, parse_uncompared_name,
+};
 use crate::{ClientError, ClientOptions, ProofError, StateLocation, VerifiedHeader};
 
 /// How soon a running client notices a conflict that another process has saved.
@@ -156,11 +158,12 @@ impl ChainState {
     pub(crate) fn load_uncompared_records(&self) -> Result<BTreeMap<Height, UncomparedRecord>, ClientError> {
         let mut records = self.uncompared_records.lock().clone();
         if let Some(store) = &self.store {
-            for height in store.list_uncompared_heights()? {
-                // Removing the head file abandons its history (K7).
-                if store.read_summary()?.is_none() {
-                    store.remove_uncompared_record(height)?;
-                }
+            let names = store.list_record_names()?;
+            // Removing the head file abandons its history (K7).
+            if store.read_summary()?.is_none() {
+                store.remove_records(&names)?;
+            }
+            for height in names.iter().filter_map(|name| parse_uncompared_name(name)) {
                 records.extend(store.read_uncompared_record(height)?.map(|record| (height, record)));
             }
         }
@@ -183,10 +186,6 @@ impl ChainState {
     pub(crate) fn remove_uncompared_record(&self, height: Height) -> Result<(), ClientError> {
         self.uncompared_records.lock().remove(&height);
         self.store.as_ref().map_or(Ok(()), |store| store.remove_uncompared_record(height))
-    }
-
-    pub(crate) fn has_conflict_file(&self) -> bool {
-        self.store.as_ref().is_some_and(|store| matches!(store.find_conflict(), Ok(Some(_))))
     }
 
     fn get_stored_height(&self) -> Height {

@@ -100,6 +100,10 @@ fn format_uncompared_name(height: Height) -> String {
     format!("uncompared-{height}.json")
 }
 
+pub(crate) fn parse_uncompared_name(name: &str) -> Option<Height> {
+    name.strip_prefix("uncompared-")?.strip_suffix(".json")?.parse().ok()
+}
+
 impl Store {
     fn access_file<T>(&self, name: &str, access: impl FnOnce(&Path) -> io::Result<T>) -> Result<T, ClientError> {
         let path = self.directory.join(name);
@@ -214,12 +218,18 @@ impl Store {
         self.write_durably(&format_trusted_name(trusted), record).map(drop)
     }
 
-    pub fn list_uncompared_heights(&self) -> Result<BTreeSet<Height>, ClientError> {
-        let parse_height = |name: &str| name.strip_prefix("uncompared-")?.strip_suffix(".json")?.parse().ok();
+    /// The file names of the trusted and the uncompared records.
+    pub fn list_record_names(&self) -> Result<Vec<String>, ClientError> {
         self.access_file("", |directory| {
             let entries = fs::read_dir(directory)?.collect::<io::Result<Vec<_>>>()?;
-            Ok(entries.iter().filter_map(|entry| parse_height(entry.file_name().to_str()?)).collect())
+            let names = entries.iter().filter_map(|entry| entry.file_name().into_string().ok());
+            Ok(names.filter(|name| name.starts_with("trusted-") || name.starts_with("uncompared-")).collect())
         })
+    }
+
+    pub fn remove_records(&self, names: &[String]) -> Result<(), ClientError> {
+        let remove_file = |path: &Path| check_existence(fs::remove_file(path)).map(drop);
+        names.iter().try_for_each(|name| self.access_file(name, remove_file))
     }
 
     /// `None` if the record is missing, or is malformed, as after a power loss before its sync.
@@ -235,7 +245,7 @@ impl Store {
     }
 
     pub fn remove_uncompared_record(&self, height: Height) -> Result<(), ClientError> {
-        self.access_file(&format_uncompared_name(height), |path| check_existence(fs::remove_file(path)).map(drop))
+        self.remove_records(&[format_uncompared_name(height)])
     }
 
     /// The path of a conflict that any process has saved.
@@ -255,7 +265,10 @@ impl Store {
     pub fn write_conflict(&self, headers: &[CertifiedHeader; 2]) -> Result<PathBuf, ClientError> {
         let [first, second] = headers.each_ref().map(|certified| certified.header.compute_hash().to_string());
         let document = serde_json::json!({ "version": STATE_VERSION, "certified_headers": headers });
-        self.write_durably(&format!("conflict-{first:.16}-{second:.16}.json"), &document)
+        let path = self.write_durably(&format!("conflict-{first:.16}-{second:.16}.json"), &document)?;
+        // Any record may be of the branch that the operators abandon. A remaining one only repeats the conflict (K7).
+        let _ = self.list_record_names().and_then(|names| self.remove_records(&names));
+        Ok(path)
     }
 
     fn write_durably(&self, name: &str, document: &impl Serialize) -> Result<PathBuf, ClientError> {

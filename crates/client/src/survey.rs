@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::future::try_join_all;
+use futures_util::future::{try_join, try_join_all};
 use futures_util::{FutureExt, TryFutureExt};
 use parking_lot::Mutex;
 use qledger_schema::ErrorCode;
@@ -162,16 +162,9 @@ impl Client {
     async fn wait_for_first_survey(&self, is_local: bool) -> Result<bool, ClientError> {
         let ClientOptions { timeout, stall_timeout, trusted_header, .. } = self.node_set.options;
         let run_survey = async {
-            let is_in_outage = match trusted_header {
-                Some(trusted) => self.check_trusted_header(trusted).boxed().await? == BlockAnswer::Unavailable,
-                None => false,
-            };
-            Box::pin(self.survey_nodes(is_local)).await?;
-            // The record describes the nodes' branch only if every head since then was compared with a later one.
-            if let Some(trusted) = trusted_header.filter(|_| is_in_outage)
-                && self.state.load_uncompared_records()?.range(trusted.height..).next().is_some()
-            {
-                Box::pin(self.fetch_trusted_header(trusted)).await?;
+            match trusted_header {
+                Some(trusted) => self.survey_from_trusted_header(trusted, is_local).boxed().await?,
+                None => Box::pin(self.survey_nodes(is_local)).await?,
             }
             self.last_survey.get_or_init(|| SurveyRecord::new().into());
             Ok(true)
@@ -200,7 +193,7 @@ impl Client {
             let mut chain = self.state.chain.lock();
             let head = chain.get_certified_head();
             chain.uncompared_head = chain.uncompared_head.take().or_else(|| head.clone());
-            [head, chain.uncompared_head.clone()]
+            [head, chain.uncompared_head.clone(), chain.surveyed_head.clone()]
         };
         let is_pruned = |record: &UncomparedRecord| {
             self.node_set
@@ -229,9 +222,11 @@ impl Client {
         }));
         self.node_set.record_heights(heights.iter().copied());
         let tips = Vec::from_iter(heights.into_iter().map(|(index, height, _)| (index, height)));
+        let highest = tips.iter().map(|(_, height)| *height).max().unwrap_or_default();
+        let surveyed_head = self.state.chain.lock().find_certified_from(highest);
         self.compare_ancestors(&tips, records).boxed().await?;
         let mut chain = self.state.chain.lock();
-        (chain.committed_height, chain.uncompared_head) = (Height::MAX, None);
+        (chain.committed_height, chain.uncompared_head, chain.surveyed_head) = (Height::MAX, None, surveyed_head);
         self.node_set.set_block_interval(chain.get_latest_membership().parameters.block_interval_ms);
         Ok(())
     }
@@ -241,32 +236,15 @@ impl Client {
         chain.list_epoch_ends().last().is_some_and(|(height, _)| height == chain.get_head().height)
     }
 
-    /// Returns the answer of one node if `is_sufficient` accepts it, and otherwise also those of all other listed nodes,
-    /// each with its URL.
+    /// Returns the answers of all listed nodes, by URL.
     async fn collect_block_answers<T, F: Future<Output = Result<T, ClientError>>>(
         &self,
-        first_index: Option<usize>,
+        timeout: Duration,
         attempt: impl Fn(RawClient) -> F,
-        is_sufficient: impl Fn(&T) -> bool,
     ) -> Result<BTreeMap<String, T>, ClientError> {
-        let attempt = |node: RawClient| {
-            let url = node.get_url().to_owned();
-            attempt(node).map_ok(|answer| (url, answer))
-        };
-        let (url, answer) = match first_index {
-            Some(first_index) => {
-                let attempt = |index| attempt(self.node_set.get_node(index).clone());
-                self.node_set.run_hedged_from(first_index, RequestKind::Read, attempt).await?
-            }
-            None => self.node_set.run_hedged(RequestKind::Read, &attempt).await?,
-        };
-        let is_complete = is_sufficient(&answer) || self.node_set.count_nodes() == 1;
-        let mut answers = BTreeMap::from([(url, answer)]);
-        if !is_complete {
-            let later_answers = self.node_set.collect_answers(RequestKind::Read, Fanout::Survey, attempt).await?;
-            answers.extend(later_answers.into_iter().map(|(_, answer)| answer));
-        }
-        Ok(answers)
+        let answers = self.node_set.collect_answers_within(timeout, RequestKind::Read, Fanout::Survey, attempt).await?;
+        let get_url = |index| self.node_set.get_node(index).get_url().to_owned();
+        Ok(answers.into_iter().map(|(index, answer)| (get_url(index), answer)).collect())
     }
 
     /// Detects a fork whose tips have different heights: a node with the highest tip or its parent must serve the blocks
@@ -306,8 +284,17 @@ impl Client {
         let is_served = |answers: &BTreeMap<Height, BlockAnswer>, height: &Height| {
             answers.get(height) == Some(&BlockAnswer::Served)
         };
-        let is_sufficient = |answers: &_| heights.iter().all(|height| is_served(answers, height));
-        let answers_by_url = self.collect_block_answers(Some(first_index), attempt, is_sufficient).await?;
+        let attempt_at = |index| {
+            let node = self.node_set.get_node(index);
+            attempt(node.clone()).map_ok(|answers| (node.get_url().to_owned(), answers))
+        };
+        let (url, answers) = self.node_set.run_hedged_from(first_index, RequestKind::Read, attempt_at).await?;
+        let is_complete = self.node_set.count_nodes() == 1 || heights.iter().all(|height| is_served(&answers, height));
+        let mut answers_by_url = BTreeMap::from([(url, answers)]);
+        if !is_complete {
+            // A slow node must leave time for the call. The record keeps its comparison due.
+            answers_by_url.extend(self.collect_block_answers(self.get_step_timeout() / 2, attempt).await?);
+        }
         for (height, record) in records.iter().filter(|(height, _)| heights.contains(height)) {
             if answers_by_url.values().any(|answers| is_served(answers, height)) {
                 self.state.remove_uncompared_record(*height)?;
@@ -344,21 +331,46 @@ impl Client {
             if !is_valid(&certified) {
                 return Err(node.reject_response(format!("block {height} has no valid certificate")));
             }
-            let error = self.reject_proof(node, ProofError::from_conflict(known, &certified));
-            // The conflict's file replaces the record, so that removing that file resolves the conflict (K7).
-            if self.state.has_conflict_file() {
-                let _ = self.state.remove_uncompared_record(height);
-            }
-            return Err(error);
+            return Err(self.reject_proof(node, ProofError::from_conflict(known, &certified)));
         }
         Ok(BlockAnswer::Served)
     }
 
-    /// Verifies `trusted`, or else returns why no node serves its block, which needs the record of an earlier check (K6).
-    async fn check_trusted_header(&self, trusted: TrustedHeader) -> Result<BlockAnswer, ClientError> {
+    /// Runs the first survey, and checks that the resulting head descends from `trusted` (K6).
+    async fn survey_from_trusted_header(&self, trusted: TrustedHeader, is_local: bool) -> Result<(), ClientError> {
         if trusted.height == 0 || !self.state.has_trusted_header(trusted) {
-            return self.fetch_trusted_header(trusted).await.map(|()| BlockAnswer::Served);
+            self.fetch_trusted_header(trusted).boxed().await?;
+            self.survey_nodes(is_local).boxed().await?;
+        } else if self.survey_with_trusted_record(trusted, is_local).boxed().await? == BlockAnswer::Pruned
+            // The record describes the nodes' branch only if every head since then was compared with a later one.
+            || self.state.load_uncompared_records()?.range(trusted.height..).next().is_none()
+        {
+            return Ok(());
         }
+        if trusted.height == 0 { Ok(()) } else { self.confirm_trusted_ancestor(trusted).boxed().await }
+    }
+
+    /// Requires that one node serves both `trusted` and the head's parent, and records that.
+    async fn confirm_trusted_ancestor(&self, trusted: TrustedHeader) -> Result<(), ClientError> {
+        let parent_height = self.state.get_head().height.saturating_sub(1).max(trusted.height);
+        let attempt = |node: RawClient| async move {
+            let (certified, parent) =
+                try_join(fetch_trusted_block(&node, trusted), fetch_certified(&node, parent_height)).await?;
+            check_trusted_hash(&node, trusted, certified.header.compute_hash())?;
+            self.verify_header(&node, &parent).await
+        };
+        self.node_set.run_hedged(RequestKind::Read, attempt).await?;
+        // The record describes the stored head.
+        self.state.save_head().await?;
+        self.state.save_trusted_header(trusted)
+    }
+
+    /// Runs the survey, and verifies `trusted` again or else returns why no node serves its block.
+    async fn survey_with_trusted_record(
+        &self,
+        trusted: TrustedHeader,
+        is_local: bool,
+    ) -> Result<BlockAnswer, ClientError> {
         let contradiction = &Mutex::new(None);
         let attempt = |node: RawClient| async move {
             let certified = match fetch_certified(&node, trusted.height).await {
@@ -372,7 +384,19 @@ impl Client {
             }
             self.verify_trusted_block(&node, trusted, &certified).await.map(|()| BlockAnswer::Served)
         };
-        let answers = self.collect_block_answers(None, attempt, |answer| *answer == BlockAnswer::Served).await?;
+        let attempt_with_url = |node: RawClient| {
+            let url = node.get_url().to_owned();
+            attempt(node).map_ok(|answer| (url, answer))
+        };
+        let (url, answer) = self.node_set.run_hedged(RequestKind::Read, attempt_with_url).await?;
+        let mut answers = BTreeMap::from([(url, answer)]);
+        let survey = self.survey_nodes(is_local).boxed();
+        if answer == BlockAnswer::Served || self.node_set.count_nodes() == 1 {
+            survey.await?;
+        } else {
+            // Concurrently, so that a slow node is awaited once. The stored head has the memberships up to `trusted`.
+            answers.extend(try_join(self.collect_block_answers(self.get_step_timeout(), attempt), survey).await?.0);
+        }
         let count_answers = |expected| answers.values().filter(|answer| **answer == expected).count();
         if count_answers(BlockAnswer::Served) > 0 {
             return Ok(BlockAnswer::Served);
@@ -391,13 +415,7 @@ impl Client {
             if trusted.height == 0 {
                 return check_trusted_hash(&node, trusted, self.get_chain_id());
             }
-            match fetch_certified(&node, trusted.height).await {
-                Err(ClientError::Api { url, mut detail }) if detail.code == ErrorCode::HistoryUnavailable => {
-                    detail.message += "; the trusted header names that block, so give a more recent one";
-                    Err(ClientError::Api { url, detail })
-                }
-                result => self.verify_trusted_block(&node, trusted, &result?).await,
-            }
+            self.verify_trusted_block(&node, trusted, &fetch_trusted_block(&node, trusted).await?).await
         };
         self.node_set.run_hedged(RequestKind::Read, attempt).await?;
         let mut chain = self.state.chain.lock();
@@ -426,7 +444,18 @@ impl Client {
                 return Err(self.reject_proof(node, ProofError::from_conflict(certified, &child)));
             }
         }
-        self.state.save_trusted_header(trusted)
+        Ok(())
+    }
+}
+
+/// The result is unverified.
+async fn fetch_trusted_block(node: &RawClient, trusted: TrustedHeader) -> Result<CertifiedHeader, ClientError> {
+    match fetch_certified(node, trusted.height).await {
+        Err(ClientError::Api { url, mut detail }) if detail.code == ErrorCode::HistoryUnavailable => {
+            detail.message += "; the trusted header names that block, so give a more recent one";
+            Err(ClientError::Api { url, detail })
+        }
+        result => result,
     }
 }
 

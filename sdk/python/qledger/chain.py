@@ -69,6 +69,8 @@ class VerifiedChain:
         self.committed_height: float = 0
         # The head before the first of the surveys that have not succeeded. It is not yet compared with later heads.
         self.uncompared_head: CertifiedHeader | None = None
+        # The highest header of the last successful survey. The next one compares it, as calls advance the head (K3).
+        self.surveyed_head: CertifiedHeader | None = None
         self._genesis_membership = genesis.build_membership()
         # Entry `e` ends epoch `e`.
         self._transitions: list[Transition] = []
@@ -119,6 +121,11 @@ class VerifiedChain:
 
     def get_header(self, height: int) -> VerifiedHeader | None:
         return self.genesis_header if height == 0 else self._headers.get(height)
+
+    def find_certified_from(self, height: int) -> CertifiedHeader | None:
+        """Return the lowest cached certificate from `height` on."""
+        with self._lock:
+            return self._certificates.get(min((key for key in self._certificates if key >= height), default=height))
 
     def get_snapshot(self) -> tuple[CertifiedHeader | None, list[Transition]]:
         """Return the head with its certificate, and every transition."""

@@ -69,6 +69,17 @@ def fetch_old_block(node: Node, height: int) -> CertifiedHeader | BlockAnswer:
         raise
 
 
+def fetch_trusted_block(node: Node, height: int) -> CertifiedHeader:
+    """The result is unverified."""
+    try:
+        return fetch_certified(node, height)
+    except ApiError as error:
+        if error.code != "history_unavailable":
+            raise
+        message = f"{error.message}; trusted_header names that block, so give a more recent one"
+        raise ApiError(error.http_status, error.code, message) from error
+
+
 def check_trusted_hash(node: Node, height: int, block_hash: bytes, actual: bytes) -> None:
     if actual != block_hash:
         raise WrongChainError(f"{node.url} has block {height}:{actual.hex()}, expected {block_hash.hex()}")
@@ -170,13 +181,10 @@ class Session:
                 raise UnavailableError(f"no node gave a verified header within {self.timeout_s} s")
             if not is_locked or self.has_recent_survey():
                 return False
-            trusted = self._trusted_header if self._survey_time is None else None
-            answer = self._check_trusted_header(*trusted, deadline) if trusted else None
-            self._survey_nodes(is_local, deadline)
-            # The record describes the nodes' branch only if every head since then was compared with a later one.
-            is_in_outage = answer == BlockAnswer.UNAVAILABLE
-            if trusted and is_in_outage and max(self.state.load_uncompared_records(), default=0) >= trusted[0]:
-                self._fetch_trusted_header(*trusted, deadline)
+            if self._trusted_header and self._survey_time is None:
+                self._survey_from_trusted_header(*self._trusted_header, is_local, deadline)
+            else:
+                self._survey_nodes(is_local, deadline)
             self._survey_time = time.monotonic()
             return True
         finally:
@@ -194,7 +202,7 @@ class Session:
             for height, record in self.state.load_uncompared_records().items()
             if not record.pruned_urls.issuperset(self.nodes.urls)
         }
-        for former in filter(None, (previous_head, self.chain.uncompared_head)):
+        for former in filter(None, (previous_head, self.chain.uncompared_head, self.chain.surveyed_head)):
             records.setdefault(former.header.height, UncomparedRecord(STATE_VERSION, former, set()))
 
         def fetch_tip(node: Node) -> VerifiedHeader:
@@ -214,19 +222,14 @@ class Session:
         # A probe measures the round trip alone, without the verification of a header.
         for url in heights if len(heights) > 1 else ():
             self.nodes.start_probe(url)
+        surveyed_head = self.chain.find_certified_from(max(heights.values()))
         self._compare_ancestors(heights, records, deadline)
+        self.chain.surveyed_head = surveyed_head
         self.chain.committed_height, self.chain.uncompared_head = math.inf, None
 
-    def _collect_block_answers(
-        self, first_url: str | None, attempt: Callable[[Node], T], is_sufficient: Callable[[T], bool], deadline: float
-    ) -> dict[str, T]:
-        """Return the answer of one node if `is_sufficient` accepts it, and otherwise also those of all others."""
-        answers = self._collect_answers(READ, 1, attempt, compute_step_timeout(deadline), first_url)
-        if len(self.nodes.urls) == 1 or any(map(is_sufficient, answers.values())):
-            return answers
-        return answers | self._collect_answers(
-            READ, MAX_FANOUT, attempt, compute_step_timeout(deadline), is_survey=True
-        )
+    def _collect_block_answers(self, attempt: Callable[[Node], T], timeout_s: float) -> dict[str, T]:
+        """Return the answers of all listed nodes, by URL."""
+        return self._collect_answers(READ, MAX_FANOUT, attempt, timeout_s, is_survey=True)
 
     def _compare_ancestors(
         self, tip_heights: dict[str, int], records: dict[int, UncomparedRecord], deadline: float
@@ -255,7 +258,10 @@ class Session:
         def is_sufficient(answers: dict[int, BlockAnswer]) -> bool:
             return all(answers.get(height) == BlockAnswer.SERVED for height in heights)
 
-        answers_by_url = self._collect_block_answers(first_url, compare_headers, is_sufficient, deadline)
+        answers_by_url = self._collect_answers(READ, 1, compare_headers, compute_step_timeout(deadline), first_url)
+        if len(self.nodes.urls) > 1 and not any(map(is_sufficient, answers_by_url.values())):
+            # A slow node must leave time for the call. The record keeps its comparison due.
+            answers_by_url |= self._collect_block_answers(compare_headers, compute_step_timeout(deadline) / 2)
         for height in records.keys() & heights:
             answers = {url: node_answers.get(height) for url, node_answers in answers_by_url.items()}
             if BlockAnswer.SERVED in answers.values():
@@ -276,21 +282,41 @@ class Session:
         # A transition may have ended the epoch of a head on which no answer has relied.
         if known.certificate.value != certified.certificate.value and self.chain.has_valid_certificate(known):
             self.chain.verify_header(certified.header, certified.certificate)
-            try:
-                with self.state.guard_conflicts():
-                    check_same_block(known, certified)
-            except ConflictError as error:
-                # The conflict's file replaces the record, so that removing that file resolves the conflict (K7).
-                if error.path and known in error.certified_headers:
-                    self.state.remove_uncompared_record(height)
-                raise
+            with self.state.guard_conflicts():
+                check_same_block(known, certified)
         return BlockAnswer.SERVED
 
-    def _check_trusted_header(self, height: int, block_hash: bytes, deadline: float) -> BlockAnswer:
-        """Verify the trusted header, or return why no node serves it, which needs the record of an earlier check."""
+    def _survey_from_trusted_header(self, height: int, block_hash: bytes, is_local: bool, deadline: float) -> None:
+        """Run the first survey, and check that the resulting head descends from the trusted header (K6)."""
         if height == 0 or not self.state.has_trusted_header(height, block_hash):
             self._fetch_trusted_header(height, block_hash, deadline)
-            return BlockAnswer.SERVED
+            self._survey_nodes(is_local, deadline)
+        else:
+            answer = self._survey_with_trusted_record(height, block_hash, is_local, deadline)
+            # The record describes the nodes' branch only if every head since then was compared with a later one.
+            if answer == BlockAnswer.PRUNED or max(self.state.load_uncompared_records(), default=0) < height:
+                return
+        if height > 0:
+            self._confirm_trusted_ancestor(height, block_hash, deadline)
+
+    def _confirm_trusted_ancestor(self, height: int, block_hash: bytes, deadline: float) -> None:
+        """Require that one node serves both the trusted header and the head's parent, and record that."""
+        parent_height = max(self.chain.head.height - 1, height)
+
+        def compare_blocks(node: Node) -> None:
+            parent = self.nodes.workers.submit_task(partial(fetch_certified, node, parent_height))
+            check_trusted_hash(node, height, block_hash, fetch_trusted_block(node, height).header.compute_hash())
+            self.headers.verify_header(node, parent.result())
+
+        self._collect_answers(READ, 1, compare_blocks, compute_step_timeout(deadline))
+        # The record describes the stored head.
+        self.state.save_head()
+        self.state.save_trusted_header(height, block_hash)
+
+    def _survey_with_trusted_record(
+        self, height: int, block_hash: bytes, is_local: bool, deadline: float
+    ) -> BlockAnswer:
+        """Run the survey, and verify the trusted header again or else return why no node serves its block."""
         contradictions: list[WrongChainError] = []
 
         def fetch_block(node: Node) -> BlockAnswer:
@@ -304,9 +330,15 @@ class Session:
                 raise
             return BlockAnswer.SERVED
 
-        answers_by_url = self._collect_block_answers(
-            None, fetch_block, lambda item: item == BlockAnswer.SERVED, deadline
-        )
+        answers_by_url = self._collect_answers(READ, 1, fetch_block, compute_step_timeout(deadline))
+        if len(self.nodes.urls) == 1 or BlockAnswer.SERVED in answers_by_url.values():
+            self._survey_nodes(is_local, deadline)
+        else:
+            # Concurrently, so that a slow node is awaited once. The stored head has the memberships up to `height`.
+            collect_answers = partial(self._collect_block_answers, fetch_block, compute_step_timeout(deadline))
+            later_answers = self.nodes.workers.submit_task(collect_answers)
+            self._survey_nodes(is_local, deadline)
+            answers_by_url |= later_answers.result()
         if BlockAnswer.SERVED in (answers := list(answers_by_url.values())):
             return BlockAnswer.SERVED
         if contradictions:
@@ -320,14 +352,7 @@ class Session:
         def fetch_block(node: Node) -> None:
             if height == 0:
                 return check_trusted_hash(node, height, block_hash, self.chain.chain_id)
-            try:
-                certified = fetch_certified(node, height)
-            except ApiError as error:
-                if error.code != "history_unavailable":
-                    raise
-                message = f"{error.message}; trusted_header names that block, so give a more recent one"
-                raise ApiError(error.http_status, error.code, message) from error
-            self._verify_trusted_block(node, block_hash, certified)
+            self._verify_trusted_block(node, block_hash, fetch_trusted_block(node, height))
 
         self._collect_answers(READ, 1, fetch_block, compute_step_timeout(deadline))
         self.chain.committed_height = max(self.chain.committed_height, height)
@@ -343,4 +368,3 @@ class Session:
             self.headers.verify_trusted(node, child := fetch_certified(node, height + 1))
             if VerifiedHeader.from_certified(child).parent_value != VerifiedHeader.from_certified(certified).value:
                 raise ConflictError(certified, child)
-        self.state.save_trusted_header(height, block_hash)

@@ -112,6 +112,8 @@ class ChainState:
                     with suppress(OSError):
                         replace_file(path, msgspec.json.encode(document))
                         error.path = path
+                        # Any record may be of the branch that the operators abandon (K7).
+                        self._remove_records(self._list_record_names())
             raise
 
     @contextmanager
@@ -176,10 +178,13 @@ class ChainState:
         """Return the former heads whose comparison is still due, by height (K3)."""
         records: dict[int, UncomparedRecord] = {}
         with self._convert_errors():
-            matches = (re.fullmatch(r"uncompared-([0-9]+)\.json", name) for name in os.listdir(self.directory))
+            names = self._list_record_names()
+            # Removing the head file abandons its history (K7).
+            if self._read_summary() == NO_HEAD:
+                self._remove_records(names)
+            matches = (re.fullmatch(r"uncompared-([0-9]+)\.json", name) for name in names)
             for height in sorted((int(match[1]) for match in matches if match), reverse=True):
-                # Removing the head file abandons its history (K7).
-                if len(records) == MAX_UNCOMPARED_RECORDS or self._read_summary() == NO_HEAD:
+                if len(records) == MAX_UNCOMPARED_RECORDS:
                     self.remove_uncompared_record(height)
                 elif record := self._read_uncompared_record(height):
                     records[height] = record
@@ -193,6 +198,13 @@ class ChainState:
         """Ignore errors, because a remaining record only repeats its comparison."""
         with suppress(OSError):
             self._get_uncompared_path(height).unlink()
+
+    def _list_record_names(self) -> list[str]:
+        return [name for name in os.listdir(self.directory) if name.startswith(("trusted-", "uncompared-"))]
+
+    def _remove_records(self, names: list[str]) -> None:
+        for name in names:
+            (self.directory / name).unlink(missing_ok=True)
 
     def _read_uncompared_record(self, height: int) -> UncomparedRecord | None:
         """Return None if the record is missing or malformed."""

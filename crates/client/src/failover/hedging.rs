@@ -118,13 +118,25 @@ impl NodeSet {
         fanout: Fanout,
         attempt: impl Fn(RawClient) -> F,
     ) -> Result<Vec<(usize, T)>, ClientError> {
+        self.collect_answers_within(limit_timeout(self.options.timeout), kind, fanout, attempt).await
+    }
+
+    /// Like [`Self::collect_answers`], with a `timeout` that must not exceed that of the current step.
+    pub(crate) async fn collect_answers_within<T, F: Future<Output = Result<T, ClientError>>>(
+        &self,
+        timeout: Duration,
+        kind: RequestKind,
+        fanout: Fanout,
+        attempt: impl Fn(RawClient) -> F,
+    ) -> Result<Vec<(usize, T)>, ClientError> {
         let expected_count = match fanout {
             Fanout::One => 1,
             Fanout::Two => self.list_indexes(0).filter(|index| self.is_available(*index)).take(2).count().max(1),
             Fanout::All | Fanout::Survey => self.count_nodes().min(MAX_FANOUT),
         };
         let call = Call::new(self, kind, self.preferred_index.load(Ordering::Relaxed), expected_count);
-        let call = Call { awaits_overdue_nodes: fanout == Fanout::Survey, ..call };
+        let (deadline, wait) = (call.start + timeout, AnswerWait::new(timeout, self.options.stall_timeout));
+        let call = Call { awaits_overdue_nodes: fanout == Fanout::Survey, deadline, wait, ..call };
         call.run_attempts(|index| attempt(self.get_node(index).clone())).await
     }
 }
