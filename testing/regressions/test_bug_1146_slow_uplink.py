@@ -33,16 +33,21 @@ def count_outcomes(cluster, bytes_per_second, row_count):
 
 
 @pytest.mark.extended("takes about a minute")
+@mark_known_bug(1146)
 def test_bug_1146_pay_settles_over_a_slow_uplink(cluster):
     rows = [(2 + index % 900, 1 + index // 900) for index in range(ROW_COUNT)]
     (cluster.directory / "rows.csv").write_text("to,amount\n" + "".join(f"{to},{amount}\n" for to, amount in rows))
     options = f"--batch-id=a --total={sum(amount for _, amount in rows)} --created-at={format_current_time()}"
     result = cluster.try_command(f"pay rows.csv --from=1 {options}", nodes=start_proxies(cluster, BYTES_PER_SECOND))
-    assert result.returncode == 0, result.stderr
+    with check_regression():
+        assert result.returncode == 0, result.stderr
 
 
+@mark_known_bug(1146)
 def test_bug_1146_send_payments_settles_over_a_slow_uplink(cluster):
-    assert count_outcomes(cluster, BYTES_PER_SECOND, ROW_COUNT) == {Settled: ROW_COUNT}
+    outcome_counts = count_outcomes(cluster, BYTES_PER_SECOND, ROW_COUNT)
+    with check_regression():
+        assert outcome_counts == {Settled: ROW_COUNT}
 
 
 @mark_known_bug(1146)

@@ -5,7 +5,6 @@
 
 mod block_scan;
 mod chain;
-mod chunk_window;
 mod claims;
 mod client;
 mod coalescing;
@@ -45,7 +44,6 @@ mod transfer;
 mod window;
 
 pub use chain::VerifiedHeader;
-pub use chunk_window::ChunkWindow;
 pub use client::*;
 pub use error::*;
 pub use failover::{MAX_RETRY_DELAY, NodeHealth, NodeSet, RETRY_DELAY, RequestKind};

@@ -3,13 +3,14 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 
+use futures_util::{StreamExt, stream};
 use qledger_schema::{CLIENT_BATCH_TRANSACTIONS, ErrorCode, HOLD_ORDER_PREFIX};
 use qledger_types::{
     AccountId, Action, Height, PaymentId, PublicKey, Reference, SigningKey, Transaction, TransactionBody, sign_bulk,
 };
 
 use crate::reference_check::{Purpose, ReferenceSearch};
-use crate::submit::ExpiryPolicy;
+use crate::submit::{ExpiryPolicy, MAX_CONCURRENT_CHUNKS};
 use crate::{CheckOptions, Client, ClientError, TransactionOutcome};
 
 /// A cancel with this bit in its `deadline_ms` is a marker, which records the other 63 bits on the ledger (K23).
@@ -141,7 +142,7 @@ impl Client {
             let outcomes = self.limit_batch(chunk.len(), self.decide_chunk(chunk, keys, build_request, options)).await;
             outcomes.unwrap_or_else(|error| vec![TransactionOutcome::from_error(error); chunk.len()])
         }));
-        self.run_chunks(chunks).await
+        stream::iter(chunks).buffered(MAX_CONCURRENT_CHUNKS).concat().await
     }
 
     async fn decide_chunk(

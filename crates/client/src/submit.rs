@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::TryFutureExt;
 use futures_util::future::BoxFuture;
+use futures_util::{StreamExt, TryFutureExt, stream};
 use parking_lot::Mutex;
 use qledger_schema::{
     BlockProof, CLIENT_BATCH_TRANSACTIONS, ErrorCode, ErrorDetail, MAX_PAYMENT_LOOKUPS, Outcome, ReceiptView, Refusal,
@@ -25,6 +25,7 @@ use crate::{Client, ClientError, Payment, PaymentWindow, RawClient, RequestKind,
 const REQUEST_WAIT: Duration = Duration::from_secs(10);
 const EXPIRY_MESSAGE: &str =
     "this signing has expired, but another may settle; send the payment again with the same reference, or cancel it";
+pub(crate) const MAX_CONCURRENT_CHUNKS: usize = 16;
 /// Calls that look up unprotected bodies. More would queue for connections until their nodes count as late.
 static LOOKUP_PERMITS: tokio::sync::Semaphore = tokio::sync::Semaphore::const_new(32);
 
@@ -72,7 +73,7 @@ impl Client {
     async fn submit_chunks(&self, transactions: &[Transaction], policy: ExpiryPolicy) -> Vec<TransactionOutcome> {
         let submit_chunk = |chunk| self.submit_chunk(chunk, policy);
         let chunks = Vec::from_iter(pack_units(transactions, CLIENT_BATCH_TRANSACTIONS).map(submit_chunk));
-        self.run_chunks(chunks).await.into_iter().map(convert_cancel).collect()
+        stream::iter(chunks).buffered(MAX_CONCURRENT_CHUNKS).concat().await.into_iter().map(convert_cancel).collect()
     }
 
     pub(crate) async fn submit_chunk(

@@ -11,7 +11,6 @@ from typing import Concatenate, ParamSpec, Self, TypeVar
 from .actions import Action, Cancel, Post, Void, encode_action
 from .arguments import Reference, Timestamp, check_bytes, check_integer
 from .chain import VerifiedHeader
-from .chunk_window import run_chunks
 from .coalescing import OWN_THREAD, Steps
 from .components import Components, Settings
 from .cutoff import CutoffReader
@@ -207,7 +206,10 @@ class Client:
 
     def _run_chunks(self, decide_chunk: Callable[[T], Steps[list[Outcome]]], chunks: list[T]) -> list[Outcome]:
         session = self._components.session
-        return run_chunks(session.nodes, lambda chunk: session.run_steps(decide_chunk(chunk)), chunks)
+        outcome_lists = session.nodes.workers.map_concurrently(
+            lambda chunk: session.run_steps(decide_chunk(chunk)), chunks
+        )
+        return [outcome for outcomes in outcome_lists for outcome in outcomes]
 
     @limit_call
     def find_payment(

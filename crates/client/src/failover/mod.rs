@@ -143,7 +143,7 @@ impl NodeSet {
         (0..node_count).map(move |offset| (first_index + offset) % node_count)
     }
 
-    pub(crate) fn get_block_interval(&self) -> Duration {
+    fn get_block_interval(&self) -> Duration {
         Duration::from_millis(self.block_interval_ms.load(Ordering::Relaxed))
     }
 

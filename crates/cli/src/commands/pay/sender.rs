@@ -117,9 +117,9 @@ impl Sender {
     ) -> Result<Vec<R>> {
         let (mut chunks, mut tasks, mut results) = (items.chunks(CHUNK_SIZE), JoinSet::new(), Vec::new());
         let mut ticks = tokio::time::interval_at(tokio::time::Instant::now() + PROGRESS_INTERVAL, PROGRESS_INTERVAL);
-        let (mut window, mut finished_count) = (self.client.create_chunk_window(concurrency), 0);
+        let mut finished_count = 0;
         loop {
-            while tasks.len() < window.get_size()
+            while tasks.len() < concurrency
                 && stop_reason.get().is_none()
                 && let Some(chunk) = chunks.next()
             {
@@ -135,7 +135,6 @@ impl Sender {
                         if stop_reason.get().is_none() {
                             finished_count += item_count;
                         }
-                        window.record_completion();
                         results.push(result);
                     }
                     Some(Err(error)) => drop(stop_reason.set(format!("{error:#}"))),
