@@ -35,5 +35,6 @@ These runs had no latency and no halt, so they missed bug 1168.
 
 All chunks in flight and their hedged copies must fit a timeout. In the tester's runs at 2 Mbit/s, the 20,000 payments settled in batches of 2,000, or with one listed node.
 The tester also saw settled payments reported as unknown over a downlink of 5 to 10 Mbit/s, which was not measured again.
+Find 1170 was a further case: chunks that had already settled completed quickly and opened the removed window, so a repeated batch failed at 2 Mbit/s. It fails without the window too.
 
 **Test.** The three tests of `testing/regressions/test_bug_1146_slow_uplink.py` are expected failures.
