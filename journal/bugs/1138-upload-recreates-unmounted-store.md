@@ -13,6 +13,6 @@ All nodes uploaded there and pruned. After the remount, no node served those hei
 
 **Not covered.** A `directory` that is the mount point itself, or that a script creates, always exists. The archive page requires one inside the mount.
 
-**Cost** (counted). One `open` and one `stat` replace a `stat` for each object. The node's user needs read access to the directory itself.
+**Cost** (counted). One `open` and one `stat` replace a `stat` for each object.
 
 **Test.** `test_bug_1138_write_never_creates_an_absent_directory` in `crates/archive/src/store.rs`. A rename replaces the unmount.

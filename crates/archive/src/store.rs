@@ -116,7 +116,11 @@ async fn share_with_group(directory: &std::path::Path, path: &std::path::Path) -
 /// Writes through a descriptor of `directory`. By its path, a write during an unmount would create it again under the
 /// mount point. Without `/proc`, the descriptor still keeps the mount busy.
 async fn write_file(directory: &std::path::Path, relative_path: &str, bytes: Vec<u8>) -> anyhow::Result<()> {
-    let handle = tokio::fs::File::open(directory).await?;
+    let mut options = tokio::fs::OpenOptions::new();
+    // `O_PATH` needs no read access to `directory`.
+    #[cfg(target_os = "linux")]
+    options.custom_flags(libc::O_PATH | libc::O_DIRECTORY);
+    let handle = options.read(true).open(directory).await?;
     let handle_path = PathBuf::from(format!("/proc/self/fd/{}", handle.as_raw_fd()));
     let root = if tokio::fs::metadata(&handle_path).await.is_ok() { handle_path } else { directory.into() };
     let path = root.join(relative_path);
