@@ -7,7 +7,7 @@ With the store back, the same directory voted.
 
 **Cause.** `has_archived_link` took an error of the store for a missing link.
 
-**Fix.** It logs the outage and retries every 5 s. A confirmation by a third of the stake still ends the wait.
+**Fix.** `confirm_stored_history` logs the outage and retries every 5 s. The first version also waited at a fetched state ([bug 1169](1169-store-wait-blocks-later-state-sync.md)). A confirmation by a third of the stake still ends the wait.
 
 **Cost** (counted). Each retry reads the chain again from its top.
 

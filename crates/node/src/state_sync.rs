@@ -256,12 +256,12 @@ async fn fetch_later_snapshot(
             SyncCommand::Fetch => {
                 fetched = fetch_snapshot(node, node.clone(), Some(ledger), FetchOptions::default()).await?;
                 if let Some(snapshot) = &fetched
-                    && trust::may_be_abandoned(node, ledger, snapshot, starting_point).await
+                    && let Some(remedy) = trust::check_abandoned_branch(node, ledger, snapshot, starting_point).await
                 {
                     tracing::error!(
                         height = snapshot.tip.height,
                         "discarding a synced state up to resolved_fork_height that nothing links to this node's head; \
-                         if that state is of the kept branch, start with an empty data_dir"
+                         if that state is of the kept branch, {remedy}"
                     );
                     tokio::fs::remove_file(&snapshot.path).await?;
                     fetched = None;

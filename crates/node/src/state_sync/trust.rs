@@ -418,7 +418,7 @@ pub async fn confirm_stored_history(
     let membership = memberships[memberships.len() - 1];
     for header in local.into_iter().chain(archived).filter(is_ambiguous) {
         ensure!(
-            is_confirmed(node, &header, snapshot, membership).await,
+            is_confirmed(node, &header, snapshot, membership, true).await == Some(true),
             "stored block {} is of former validator keys or at most resolved_fork_height, and no third of the current \
              stake confirms it and no peer links it to the synced state, so the node cannot exclude that the history \
              in {} conflicts with trusted_header or with its peers'; start with an empty data_dir",
@@ -430,7 +430,14 @@ pub async fn confirm_stored_history(
 }
 
 /// Whether a third of the stake of `membership` confirms the stored `header`, or hashes link `snapshot` to it.
-async fn is_confirmed(node: &Node, header: &Header, snapshot: &Snapshot, membership: &Membership) -> bool {
+/// `None` if the store is unavailable and `waits_for_store` is false.
+async fn is_confirmed(
+    node: &Node,
+    header: &Header,
+    snapshot: &Snapshot,
+    membership: &Membership,
+    waits_for_store: bool,
+) -> Option<bool> {
     node.connect_validators(membership);
     // Up to `resolved_fork_height`, the snapshot is as ambiguous as the header.
     let ambiguous =
@@ -439,44 +446,59 @@ async fn is_confirmed(node: &Node, header: &Header, snapshot: &Snapshot, members
     let deadline = tokio::time::Instant::now() + OLD_TIP_TIMEOUT;
     let find_link = async {
         let lowest = qledger_sync::find_lowest_ancestor(node, header.height, &snapshot.tip, OLD_TIP_TIMEOUT).await;
-        let is_linked = lowest.block_hash == header.compute_hash() || has_archived_link(node, header, lowest).await;
-        if !is_linked {
+        if lowest.block_hash == header.compute_hash() {
+            return Some(true);
+        }
+        let mut is_linked = has_archived_link(node, header, lowest).await;
+        while is_linked.is_none() && waits_for_store {
+            tokio::time::sleep(WARNING_INTERVAL).await;
+            is_linked = has_archived_link(node, header, lowest).await;
+        }
+        if is_linked != Some(true) {
             tokio::time::sleep_until(deadline).await;
         }
         is_linked
     };
     tokio::select! {
-        () = qledger_sync::confirm_headers(node, &headers, membership) => true,
+        () = qledger_sync::confirm_headers(node, &headers, membership) => Some(true),
         is_linked = find_link => is_linked,
     }
 }
 
-/// Peers serve no archived header. Waits during an outage of the store, which proves no conflict.
-async fn has_archived_link(node: &Node, header: &Header, descendant: TrustedHeader) -> bool {
-    let Some(archive) = node.archive.as_ref().filter(|_| descendant.height > header.height) else { return false };
+/// Peers serve no archived header. `None` during an outage of the store, which proves no conflict.
+async fn has_archived_link(node: &Node, header: &Header, descendant: TrustedHeader) -> Option<bool> {
+    let Some(archive) = node.archive.as_ref().filter(|_| descendant.height > header.height) else { return Some(false) };
     tracing::info!(header.height, %descendant, "reading the archive store to link the stored history to the synced state");
-    loop {
-        let (history, chain_id, header) = (Arc::clone(&archive.history), node.chain_id, header.clone());
-        let search = tokio::task::spawn_blocking(move || {
-            let result = history.has_uploaded_chain(chain_id, &header, descendant);
-            result.inspect_err(|error| tracing::error!(%error, "cannot read the archive store"))
-        });
-        match search.await {
-            Ok(Err(error)) if matches!(error.downcast_ref(), Some(ArchiveError::Unavailable(_))) => {
-                tokio::time::sleep(WARNING_INTERVAL).await;
-            }
-            result => return matches!(result, Ok(Ok(true))),
-        }
+    let (history, chain_id, header) = (Arc::clone(&archive.history), node.chain_id, header.clone());
+    let search = tokio::task::spawn_blocking(move || {
+        let result = history.has_uploaded_chain(chain_id, &header, descendant);
+        result.inspect_err(|error| tracing::error!(%error, "cannot read the archive store"))
+    });
+    match search.await {
+        Ok(Err(error)) if matches!(error.downcast_ref(), Some(ArchiveError::Unavailable(_))) => None,
+        result => Some(matches!(result, Ok(Ok(true)))),
     }
 }
 
 /// F7: a validator that still runs on the abandoned branch must neither replace the state of `ledger` nor stop the node.
-pub async fn may_be_abandoned(node: &Node, ledger: &Ledger, snapshot: &Snapshot, start: &StartingPoint) -> bool {
-    let Some(header) = get_tip_header(ledger).filter(|header| !start.is_prefetched(header)) else { return false };
+/// Returns the operator's remedy if `snapshot` may be of that branch. Waiting for the store would block later fetches.
+pub async fn check_abandoned_branch(
+    node: &Node,
+    ledger: &Ledger,
+    snapshot: &Snapshot,
+    start: &StartingPoint,
+) -> Option<&'static str> {
+    let header = get_tip_header(ledger).filter(|header| !start.is_prefetched(header))?;
+    if snapshot.tip.height > node.config.replica.resolved_fork_height {
+        return None;
+    }
     // The snapshot's membership may be of the abandoned branch too.
     let membership = Arc::clone(&ledger.get_head().tip.registry.membership);
-    snapshot.tip.height <= node.config.replica.resolved_fork_height
-        && !is_confirmed(node, &header, snapshot, &membership).await
+    match is_confirmed(node, &header, snapshot, &membership, false).await {
+        Some(true) => None,
+        Some(false) => Some("start with an empty data_dir"),
+        None => Some("make archive_store available"),
+    }
 }
 
 /// Always fails, and keeps the node from starting until an operator resolves the fork.
