@@ -19,7 +19,7 @@ def restore_directory(cluster: Cluster, index: int, name: str) -> None:
     shutil.copytree(cluster.directory / name, cluster.get_data_directory(index))
 
 
-@pytest.mark.extended("takes about three minutes")
+@pytest.mark.extended("takes over a minute")
 def test_bug_1169_store_outage_does_not_block_state_sync() -> None:
     with Cluster("--max-lifetime-ms=5000", interval_ms=50) as cluster:
         store = cluster.directory / "store"

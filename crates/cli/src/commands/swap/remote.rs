@@ -8,8 +8,8 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use qledger_client::{Client, RawClient};
 use qledger_quorum::{VoterModel, verify_declaration};
-use qledger_schema::{HaltReport, NodeState};
-use qledger_types::{ChainVerifier, Declaration, Membership, Signable, Signed};
+use qledger_schema::{ExecutorState, HaltReport, NodeState, Status};
+use qledger_types::{ChainVerifier, Declaration, ImplementationId, Membership, Signable, Signed, ValidatorId};
 
 use super::availability::Availability;
 use super::conflict::check_for_conflict;
@@ -22,6 +22,8 @@ use crate::halt_report::fetch_halt_report;
 use crate::output::{UNKNOWN_OUTCOME_STATUS, print_line, print_progress};
 
 const TIMEOUT: Duration = Duration::from_secs(30);
+/// The longest delay of a swap by a listed node that does not answer.
+const EXECUTOR_STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 const RESEND_INTERVAL: Duration = Duration::from_millis(500);
 
 pub async fn swap_through_api(arguments: &Arguments) -> Result<ExitCode> {
@@ -33,6 +35,9 @@ pub async fn swap_through_api(arguments: &Arguments) -> Result<ExitCode> {
     ensure!(key.is_some() || presigned.is_some(), "--operator-key or --declaration is required");
 
     let nodes = arguments.network.build_raw_clients()?;
+    // Precedes the halt report, which must be recent when the swap is sent.
+    let has_default_target = arguments.to.is_none() && presigned.is_none();
+    let statuses = if has_default_target { fetch_statuses(&nodes).await } else { Vec::new() };
     // In this order, a swap that is recorded between the two requests is in both answers.
     let mut report = fetch_halt_report(&client, &nodes, has_availability).await?;
     // Without a quorum the read barrier would only delay the swap that restores one.
@@ -57,7 +62,8 @@ pub async fn swap_through_api(arguments: &Arguments) -> Result<ExitCode> {
         if key.as_ref().is_some_and(|key| key.get_public_key() == member.operator_key)
             || presigned.as_ref().is_some_and(|declaration| declaration.validator == id)
         {
-            let (suggestion, target) = policy.select_target(id, member.implementation, &[])?;
+            let ready = list_ready_executors(&statuses, &current, id);
+            let (suggestion, target) = policy.select_target(id, member.implementation, &ready)?;
             ensure!(
                 policy.is_usable(id, target),
                 "validator {id} has no program for {} that runs and implements the chain's rule version, so nothing was \
@@ -107,6 +113,20 @@ pub async fn swap_through_api(arguments: &Arguments) -> Result<ExitCode> {
         targets.len() - unconfirmed.len()
     );
     Ok(UNKNOWN_OUTCOME_STATUS.into())
+}
+
+async fn fetch_statuses(nodes: &[RawClient]) -> Vec<Status> {
+    let requests = nodes.iter().map(|node| tokio::time::timeout(EXECUTOR_STATUS_TIMEOUT, node.get_status()));
+    futures_util::future::join_all(requests).await.into_iter().flatten().flatten().collect()
+}
+
+/// Empty unless a node of `validator` has answered. Statuses are unsigned, so they only order the usable targets.
+fn list_ready_executors(statuses: &[Status], membership: &Membership, validator: ValidatorId) -> Vec<ImplementationId> {
+    (statuses.iter().filter(|status| status.validator == Some(validator)))
+        .flat_map(|status| &status.executors)
+        .filter(|executor| executor.state == ExecutorState::Ready)
+        .filter_map(|executor| find_implementation(&membership.implementations, &executor.implementation).ok())
+        .collect()
 }
 
 /// Skips a swap whose sequence a recorded or pending one has reached.
