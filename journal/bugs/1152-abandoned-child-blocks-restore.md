@@ -10,5 +10,6 @@ The chain stayed at the backup's head, also after the observer was emptied. The 
 **Open.** The validators see the same disks, settings and messages as with an earlier header (bug 1030), where resuming loses payments. So they halt, and the operators decide.
 Since 6a149a70, `node rejoin` clears the refusal once that peer is stopped. The warning and the runbook name both cases and their remedies.
 Since the fix of bug 1153, a peer of a longer and newer abandoned branch that has pruned the header's child causes the halt too (by reading).
+That fix also extends the halt to a backup with over a third of the stake (bug 1173).
 
 **Test.** `test_bug_1152_*` in `testing/regressions` (extended) is an expected failure. It also runs the remedy, whose failure is not expected.

@@ -19,7 +19,9 @@ Without a third of intact stake, the other emptied validators need every validat
 
 **Open.** A validator that was not emptied does not search. If only such validators list the holder, the emptied ones extend the header. That case is an expected failure.
 A `node rejoin` on validators with a supermajority that are not connected to the holder also replaces the withheld statement (by reading).
+A failover to a standby discards the refusal (bug 1174).
 
 **Cost** (counted). No further request unless the peer has pruned the child, and then one or two. A pruned or Byzantine holder of a longer and newer abandoned branch now causes the halt of bug 1152.
+That halt now also affects a restore whose backup has over a third of the stake (bug 1173, measured).
 
 **Tests.** `test_bug_1153_*` in `testing/regressions` (extended).

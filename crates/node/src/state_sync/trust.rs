@@ -115,13 +115,14 @@ pub async fn search_later_blocks(node: &Arc<Node>, ledger: &Ledger) -> Result<()
     Ok(())
 }
 
-/// The node cannot tell an earlier header from a peer of the abandoned branch.
+/// The node cannot tell an earlier header from a resumed chain, or from a peer of the abandoned branch.
 fn report_header_refusal(trusted: TrustedHeader, description: &str) {
     tracing::warn!(
         %trusted,
-        "trusted_header may not be the kept branch's head: {description}. If that block is of the kept branch, set \
-         trusted_header to that branch's head on every node and restart. If it is abandoned, stop or empty that peer, \
-         then run `qledger node rejoin` on every validator that logs this"
+        "trusted_header may not be the kept branch's head: {description}. If that block was finalized after the fork \
+         procedure, no action is needed. If it is an older block of the kept branch, set trusted_header to that \
+         branch's head on every node and restart. If it is abandoned, stop or empty that peer, then run \
+         `qledger node rejoin` on every validator that logs this"
     );
 }
 
