@@ -7,7 +7,7 @@ Found by a model tester. It is a remaining case of bug 1143.
 **Cause.** The dangling link in the state directory was the only record of the id, and the check skipped it.
 
 **Fix.** Each run creates the id's record of senders before its journal and link, so a link without a record is an earlier release's. The record takes the senders of the linked journal.
-If that journal is lost, or is another one without attempts, the record says that they are unknown, and a new batch needs `--journal`.
+If that journal is lost or has no attempts (bug 1172), the record says that they are unknown, and a new batch needs `--journal`.
 
 | Option, compared by reasoning | Result |
 |---|---|
@@ -16,7 +16,7 @@ If that journal is lost, or is another one without attempts, the record says tha
 
 **Test.** `test_bug_1155_*` in `testing/regressions`.
 
-**Cost** (counted). One more write in the first run of an id. If an earlier release sent nothing, a retry with another journal must name it.
+**Cost** (counted). One more write in the first run of an id. If an earlier release sent nothing, the retry needs `--journal`.
 
 ## Open
 

@@ -108,7 +108,7 @@ pub fn check_earlier_senders(state_directory: &Path, batch_id: &str, rows: &[Pay
 
 /// Creates the record of `batch_id` unless it exists. It must precede this run's journal and link, so that a link
 /// without a record is always that of an earlier release.
-pub fn create_sender_record(journal_path: &Path, state_directory: &Path, batch_id: &str) -> Result<()> {
+pub fn create_sender_record(state_directory: &Path, batch_id: &str) -> Result<()> {
     let mut record = SenderRecord::from_batch_id(state_directory, batch_id, &[]);
     if record.path.try_exists()? {
         return Ok(());
@@ -117,8 +117,8 @@ pub fn create_sender_record(journal_path: &Path, state_directory: &Path, batch_i
     if let Ok(target) = link_path.read_link() {
         let journal = read_journal(&target).ok().flatten().filter(|journal| journal.get_batch_id() == Some(batch_id));
         record.senders = journal.as_ref().map(Journal::list_senders).unwrap_or_default();
-        // Another journal without attempts may have replaced the link to the one that paid.
-        record.has_unknown_senders = record.senders.is_empty() && (journal.is_none() || target != journal_path);
+        // A journal without attempts may have replaced the one that paid, or its link.
+        record.has_unknown_senders = record.senders.is_empty();
     }
     record.save_senders()
 }

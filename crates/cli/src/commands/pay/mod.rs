@@ -146,7 +146,7 @@ fn pay_file(arguments: &Arguments, input_path: &Path, journal_path: &mut PathBuf
     let id_check = check_journaled_ids(journal_path, is_named, &directories, chain_id, &batch_id, &rows);
     let id_conflict = id_check.err().map(|error| error.to_string());
     prepare_result_file(&result_path).context("nothing was sent")?;
-    create_sender_record(journal_path, state_directory, &batch_id)?;
+    create_sender_record(state_directory, &batch_id)?;
     let open_journal = if id_conflict.is_some() { Journal::open_without_storing_id } else { Journal::open };
     let journal = open_journal(journal_path, client.get_chain_id(), &batch_id)
         .and_then(|journal| link_journal(journal_path, state_directory, &batch_id).map(|()| journal))
