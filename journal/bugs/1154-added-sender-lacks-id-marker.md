@@ -6,7 +6,7 @@ Found by a model tester. It is a remaining case of bug 1063.
 
 **Cause.** Only the senders of the first file sent id markers.
 
-**Fix.** A sender that a later version adds gets the same lookups and id markers before its marker (K22). A conflict refuses that version, also in a batch of an earlier release. The batch keeps its id.
+**Fix.** A sender that a later version adds gets the same lookups and id markers before its marker (K22). A conflict refuses that version, also in a batch of an earlier release. The batch keeps its id. Bug 1171 exempts the senders whose rows an earlier release has sent.
 
 **Test.** `test_bug_1154_*` in `testing/regressions`.
 

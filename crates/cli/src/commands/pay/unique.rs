@@ -72,9 +72,11 @@ impl Sender {
             mark_unknown(self.check_unmarked_senders().await)?;
         }
         // Any marker of the batch proves that its id was checked for the senders of the first file, but for no other.
+        // An earlier release registered only some of them, and added senders without a marker. Those have attempts.
         let mut new_senders = Vec::from_iter(markers.iter().map(|marker| marker.id.from));
-        let first_senders: HashSet<_> = registration.get_senders().iter().collect();
-        new_senders.retain(|from| !has_marker || !first_senders.contains(from));
+        let mut known_senders = self.journal.lock().list_senders();
+        known_senders.extend(registration.get_senders());
+        new_senders.retain(|from| !has_marker || !known_senders.contains(from));
         mark_unknown(self.check_equivalent_ids(&registration, &new_senders).await)?;
         if !is_known_batch && !has_version_1_rows {
             mark_unknown(check_new_batch_id(&self.batch_id).map_err(|error| RefusedIdError(error.to_string()).into()))?;
