@@ -178,6 +178,11 @@ impl VerifiedChain {
         self.certificates.last_key_value().map(|(_, certified)| Arc::clone(certified))
     }
 
+    /// Keeps an earlier head that is still uncompared.
+    pub fn mark_head_uncompared(&mut self) {
+        self.uncompared_head = self.uncompared_head.take().or_else(|| self.get_certified_head());
+    }
+
     /// The lowest cached certificate from `height` on.
     pub fn find_certified_from(&self, height: Height) -> Option<Arc<CertifiedHeader>> {
         self.certificates.range(height..).next().map(|(_, certified)| Arc::clone(certified))

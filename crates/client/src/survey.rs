@@ -191,9 +191,8 @@ impl Client {
         let (min_height, mut records) = (self.get_verified_height(), self.state.load_uncompared_records()?);
         let previous_heads = {
             let mut chain = self.state.chain.lock();
-            let head = chain.get_certified_head();
-            chain.uncompared_head = chain.uncompared_head.take().or_else(|| head.clone());
-            [head, chain.uncompared_head.clone(), chain.surveyed_head.clone()]
+            chain.mark_head_uncompared();
+            [chain.get_certified_head(), chain.uncompared_head.clone(), chain.surveyed_head.clone()]
         };
         let is_pruned = |record: &UncomparedRecord| {
             self.node_set
@@ -338,20 +337,27 @@ impl Client {
 
     /// Runs the first survey, and checks that the resulting head descends from `trusted` (K6).
     async fn survey_from_trusted_header(&self, trusted: TrustedHeader, is_local: bool) -> Result<(), ClientError> {
+        // The trusted block can replace the head, which the survey must still compare.
+        self.state.chain.lock().mark_head_uncompared();
         if trusted.height == 0 || !self.state.has_trusted_header(trusted) {
             self.fetch_trusted_header(trusted).boxed().await?;
             self.survey_nodes(is_local).boxed().await?;
-        } else if self.survey_with_trusted_record(trusted, is_local).boxed().await? == BlockAnswer::Pruned
-            // The record describes the nodes' branch only if every head since then was compared with a later one.
-            || self.state.load_uncompared_records()?.range(trusted.height..).next().is_none()
+        } else if self.survey_with_trusted_record(trusted, is_local).boxed().await? != BlockAnswer::Unavailable
+            || !self.has_uncompared_head(trusted)?
         {
             return Ok(());
         }
         if trusted.height == 0 { Ok(()) } else { self.confirm_trusted_ancestor(trusted).boxed().await }
     }
 
+    /// The record of `trusted` describes the nodes' branch only if every head since then was compared with a later one.
+    fn has_uncompared_head(&self, trusted: TrustedHeader) -> Result<bool, ClientError> {
+        Ok(self.state.load_uncompared_records()?.range(trusted.height..).next().is_some())
+    }
+
     /// Requires that one node serves both `trusted` and the head's parent, and records that.
     async fn confirm_trusted_ancestor(&self, trusted: TrustedHeader) -> Result<(), ClientError> {
+        let head = self.state.chain.lock().get_certified_head();
         let parent_height = self.state.get_head().height.saturating_sub(1).max(trusted.height);
         let attempt = |node: RawClient| async move {
             let (certified, parent) =
@@ -362,6 +368,10 @@ impl Client {
         self.node_set.run_hedged(RequestKind::Read, attempt).await?;
         // The record describes the stored head.
         self.state.save_head().await?;
+        // A concurrent process has stored a higher head, which may be of another branch.
+        if let Some(head) = head.filter(|head| head.header.height + 1 < self.state.get_head().height) {
+            self.state.save_uncompared_record(UncomparedRecord::new(&head))?;
+        }
         self.state.save_trusted_header(trusted)
     }
 
@@ -396,6 +406,18 @@ impl Client {
         } else {
             // Concurrently, so that a slow node is awaited once. The stored head has the memberships up to `trusted`.
             answers.extend(try_join(self.collect_block_answers(self.get_step_timeout(), attempt), survey).await?.0);
+        }
+        // A node without the head's parent may lag or be on another branch, so its block confirms nothing.
+        if answers.values().any(|answer| *answer == BlockAnswer::Served) && self.has_uncompared_head(trusted)? {
+            let parent_height = self.state.get_head().height.saturating_sub(1).max(trusted.height);
+            let attempt = |node: RawClient| async move {
+                let (answer, parent) = try_join(attempt(node.clone()), fetch_certified(&node, parent_height)).await?;
+                self.verify_header(&node, &parent).await.map(|_| answer)
+            };
+            if self.node_set.run_hedged(RequestKind::Read, attempt).await? == BlockAnswer::Served {
+                return Ok(BlockAnswer::Served);
+            }
+            answers = self.collect_block_answers(self.get_step_timeout() / 2, attempt).await?;
         }
         let count_answers = |expected| answers.values().filter(|answer| **answer == expected).count();
         if count_answers(BlockAnswer::Served) > 0 {

@@ -288,20 +288,25 @@ class Session:
 
     def _survey_from_trusted_header(self, height: int, block_hash: bytes, is_local: bool, deadline: float) -> None:
         """Run the first survey, and check that the resulting head descends from the trusted header (K6)."""
+        # The trusted block can replace the head, which the survey must still compare.
+        self.chain.uncompared_head = self.chain.uncompared_head or self.chain.get_snapshot()[0]
         if height == 0 or not self.state.has_trusted_header(height, block_hash):
             self._fetch_trusted_header(height, block_hash, deadline)
             self._survey_nodes(is_local, deadline)
         else:
             answer = self._survey_with_trusted_record(height, block_hash, is_local, deadline)
-            # The record describes the nodes' branch only if every head since then was compared with a later one.
-            if answer == BlockAnswer.PRUNED or max(self.state.load_uncompared_records(), default=0) < height:
+            if answer != BlockAnswer.UNAVAILABLE or not self._has_uncompared_head(height):
                 return
         if height > 0:
             self._confirm_trusted_ancestor(height, block_hash, deadline)
 
+    def _has_uncompared_head(self, height: int) -> bool:
+        """A trusted record describes the nodes' branch only if every head from `height` on was compared."""
+        return max(self.state.load_uncompared_records(), default=0) >= height
+
     def _confirm_trusted_ancestor(self, height: int, block_hash: bytes, deadline: float) -> None:
         """Require that one node serves both the trusted header and the head's parent, and record that."""
-        parent_height = max(self.chain.head.height - 1, height)
+        (head, _), parent_height = self.chain.get_snapshot(), max(self.chain.head.height - 1, height)
 
         def compare_blocks(node: Node) -> None:
             parent = self.nodes.workers.submit_task(partial(fetch_certified, node, parent_height))
@@ -311,6 +316,9 @@ class Session:
         self._collect_answers(READ, 1, compare_blocks, compute_step_timeout(deadline))
         # The record describes the stored head.
         self.state.save_head()
+        # A concurrent process has stored a higher head, which may be of another branch.
+        if head and head.header.height + 1 < self.chain.head.height:
+            self.state.save_uncompared_record(UncomparedRecord(STATE_VERSION, head, set()))
         self.state.save_trusted_header(height, block_hash)
 
     def _survey_with_trusted_record(
@@ -330,6 +338,12 @@ class Session:
                 raise
             return BlockAnswer.SERVED
 
+        def fetch_with_parent(parent_height: int, node: Node) -> BlockAnswer:
+            parent = self.nodes.workers.submit_task(partial(fetch_certified, node, parent_height))
+            answer = fetch_block(node)
+            self.headers.verify_header(node, parent.result())
+            return answer
+
         answers_by_url = self._collect_answers(READ, 1, fetch_block, compute_step_timeout(deadline))
         if len(self.nodes.urls) == 1 or BlockAnswer.SERVED in answers_by_url.values():
             self._survey_nodes(is_local, deadline)
@@ -339,6 +353,12 @@ class Session:
             later_answers = self.nodes.workers.submit_task(collect_answers)
             self._survey_nodes(is_local, deadline)
             answers_by_url |= later_answers.result()
+        # A node without the head's parent may lag or be on another branch, so its block confirms nothing.
+        if BlockAnswer.SERVED in answers_by_url.values() and self._has_uncompared_head(height):
+            attempt = partial(fetch_with_parent, max(self.chain.head.height - 1, height))
+            answers_by_url = self._collect_answers(READ, 1, attempt, compute_step_timeout(deadline))
+            if BlockAnswer.SERVED not in answers_by_url.values():
+                answers_by_url = self._collect_block_answers(attempt, compute_step_timeout(deadline) / 2)
         if BlockAnswer.SERVED in (answers := list(answers_by_url.values())):
             return BlockAnswer.SERVED
         if contradictions:
