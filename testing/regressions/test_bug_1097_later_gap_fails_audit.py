@@ -43,5 +43,8 @@ def test_bug_1097_range_below_a_missing_block_passes(is_deleted):
         for trusted_height in (128, 200):
             result = run_audit(trusted_height, PRUNING_INDEXES)
             assert result.returncode == 0 and "only their certificates" not in result.stderr, result
+        # An offline audit still passes them on their certificates (AR10).
+        result = run_audit(99, ())
+        assert result.returncode == 0 and "heights 100 to 128 have only their certificates" in result.stderr, result
         result = run_audit(384, ())
         assert result.returncode == 1 and "does not contain the trusted header" in result.stderr, result
