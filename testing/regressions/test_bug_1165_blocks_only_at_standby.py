@@ -32,6 +32,8 @@ def test_bug_1165_chain_resumes_while_only_the_standby_has_the_newest_blocks() -
 
         cluster.start_nodes(*cluster.indexes)
         wait_for_value(lambda: all(map(cluster.get_height, cluster.indexes)))
+        # A node reports its stored height before it has the signer, which each mesh handshake needs.
+        wait_for_value(lambda: cluster.get_status(PRIMARY, "connected_validator_count"))
         cluster.start_nodes(STANDBY)
         wait_for_value(lambda: cluster.get_metric(STANDBY, "standby") == 1)
         has_resumed = poll_until(lambda: cluster.get_height(LAGGING_VALIDATOR) >= standby_height + 5, 20)
