@@ -350,3 +350,38 @@ Each asserts a result. Those of 1087 and 1088 assert only that a false balance i
 
 Every new expected failure in Python is non-strict. The 13 cases that CI selects failed as expected in 3 of 3 runs, on 2 cores of a loaded machine.
 Rust's `should_panic` is strict. The tests of 898 and 1067 are deterministic, and that of 1084 needs one dial within 60 s.
+
+## After 46adafe2, up to b331af0d
+
+A model tester that wrote none of these changes read the net diff. Runs used the programs of cb42581d or 78cf9691, once each, unless a count is given.
+
+### Weaker or unreliable, now restored
+- `test_bug_1097_*` | expects a refusal where it expected a pass on certificates | justified by AR10 while a node answers, and it gained two passes with a trusted header.
+  WEAKER for the offline audit, which still passes below a gap and had no case. Both cases pass with one
+- `test_bug_1151_*[paused]`, new | SIGSTOP had to arrive within about 70 ms of the executor's start (measured) | the executor now waits for it. It passes, and was not run without the fix
+- `test_bug_1165_*`, new | the standby could take the signer before the primary, and the set-up then hung (1 of 1 runs), which fails CI | it waits for the primary, and failed as expected in 4 of 4 runs
+
+### Weaker, justified by a specified rule or a revert
+- `test_bug_1015_*` | an expected failure again, whose set-up repeats refused requests | justified by the revert (bugs 1123 to 1125). The workload and the assertion are the same
+- `test_bug_1039_pruned_nodes_require_*` | `--to-height=5` is refused, and passes with a trusted header | AR10
+- `test_bug_1046_*` | lists the nodes that have the history | AR10. It audits the same heights of the store
+- `test_bug_1055_*` | waits until the owner has stored the batch | by the fault model, `pending` precedes any durable copy. No case now rotates before the batch is sealed
+- archive `test_bug_1096_*` | lost its assertions on accepted gaps | AR17 removed them. Only the extended `test_bug_1096_late_joiner_*` covers `first_required_height`
+
+### As strict or stricter
+- marks removed, with more assertions or cases: 1030 (an earlier header), 1039, 1061 and 1063. The correction of 1061 now follows the journal's rejection
+- further cases or tests: 710, 1062, 1065, 1069, 1077, 1081, 1083, 1086, 1098, storage, the mempool, the clients' state, the status page and the alerts
+- 889, 953, 994 and 1072 | the previous review's restorations
+- `test_bug_317_*` | damages every pack of the segment, and restarts the node before the reads | the same assertions
+- `test_bug_1084_*` | 1200 polls instead of 60 s | the same assertion
+- `get_first_local_height` | also counts open segments | stricter, also for the assertion of bug 315
+- `SharedLink` moved from the test of bug 814, and the executor proxy gained two faults | the same rate and checks
+- the equivocation scenarios | fc3058b0 repeated a run that missed its fault, and ae78e253 reverted that | no net change. No defect patch changed
+
+### New tests
+Each of the 72 bugs in the known issues has an expected failure and a journal file, every link resolves, and each expected failure has a known issue.
+Python's are non-strict. The only new `should_panic`, of bug 1067, is deterministic. Each test that needs an earlier release is extended.
+
+Of the Python cases that CI selects in the changed files, about 180 ran on a loaded machine, and only that of 1165 had an unexpected result.
+Those of 1161 (a timeout of 3 s) and 1168 (a deadline of 35 s, of which they took 10 s) depend on the machine's speed, and passed on 2 cores.
+The programs lacked the fixes of 1175 to 1178, so the test of 1175 failed at its final assertion, and the command's passing cases of 1176 to 1178 were not run. Nor was any Rust test.
