@@ -9,6 +9,7 @@ import pytest
 from cluster import Cluster, send_request
 from cluster_clients import create_client, create_genesis_sender, settle_transactions
 from devnet_process import wait_until
+from polling import wait_for_value
 from proxies import start_http_proxy
 
 ENTRY_COUNT = 300
@@ -19,6 +20,19 @@ def start_network_with_entries(cluster):
     cluster.start_network()
     transfers = create_genesis_sender(cluster, 4).sign_transfers(cluster.get_height(), ENTRY_COUNT)
     cluster.wait_for_height(settle_transactions(cluster, 0, transfers), *cluster.indexes)
+
+
+def try_readable_halt(cluster):
+    """Halt the chain. If a precommitted block without a certificate fails the read barrier, resume and return False."""
+    # Two implementations finalize nothing, but have the stake that confirms a read.
+    cluster.stop_processes(2, 3)
+    wait_until(lambda: all(cluster.get_status(index, "finality_age_ms") > 2000 for index in (0, 1)))
+    if all(cluster.get_json(index, "/v1/accounts/4") for index in (0, 1)):
+        return True
+    cluster.start_nodes(2, 3)
+    cluster.wait_for_height(cluster.get_height() + 3, *cluster.indexes)
+    cluster.wait_until_voting(*cluster.indexes)
+    return False
 
 
 @pytest.fixture(scope="module")
@@ -32,9 +46,7 @@ def cluster():
 def halted_cluster():
     with Cluster() as cluster:
         start_network_with_entries(cluster)
-        # Two implementations finalize nothing, but have the stake that confirms a read.
-        cluster.stop_processes(2, 3)
-        wait_until(lambda: all(cluster.get_status(index, "finality_age_ms") > 2000 for index in (0, 1)))
+        wait_for_value(lambda: try_readable_halt(cluster))
         yield cluster
 
 
