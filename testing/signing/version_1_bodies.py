@@ -86,6 +86,30 @@ def resume_interrupted_copy(scenario: Scenario) -> Case:
     assert scenario.count_debits(order) == 1, (order.name, record.outputs)
 
 
+def refuse_stale_journal(scenario: Scenario) -> Case:
+    """A transfer of version 1 follows the row's expiry. It may be a correction, so the copy signs nothing (K23)."""
+    order = scenario.create_order("stale journal of version 1 with a later transfer")
+    directory, copy_directory = scenario.create_directory(), scenario.create_directory()
+    expired, unsent = (
+        scenario.sign_version_1(TRANSFER, replace(order, reference=os.urandom(16)), lifetime)
+        for lifetime in (1, MAX_LIFETIME)
+    )
+    write_journal(directory, order, [expired, unsent])
+    write_journal(copy_directory, order, [expired], is_last_pending=False)
+    wait_until(lambda: scenario.client.get_latest_header().height > expired.list_heights()[-1])
+    scenario.settle_version_1(Transfer(RECIPIENT, 1))
+    run_attempt = partial(scenario.run_attempt, partial(run_pay, options=f"--journal={JOURNAL_NAME}"), order)
+    yield
+    record = run_attempt(directory=copy_directory)
+    assert record.status == "OutcomeUnknown" and not record.submissions, record
+    assert "the journal lacks the transfer" in record.outputs[0], record.outputs
+    assert scenario.count_debits(order) == 0, order
+    assert (record := run_attempt("unchecked", directory=directory)).status == "Settled", record.outputs
+    record = run_attempt(directory=copy_directory)
+    assert record.status == "OutcomeUnknown" and not record.submissions, record
+    assert scenario.count_debits(order) == 1, (order.name, record.outputs)
+
+
 def resend_with_command(transaction: Transaction, attempt: Attempt) -> str:
     order = attempt.order
     request = {"version": 1, "chain_id": transaction.chain_id.hex(), "kind": "transfer", "from": order.sender}
@@ -191,7 +215,7 @@ def settle_after_cancel(scenario: Scenario) -> Case:
 
 
 def list_version_1_cases(scenario: Scenario) -> list[Case]:
-    variants = ["lost journal", "stale journal"] + ["previous client"] * ("QLEDGER_PREVIOUS_PROGRAM" in os.environ)
+    variants = ["lost journal"] + ["previous client"] * ("QLEDGER_PREVIOUS_PROGRAM" in os.environ)
     cases = [resume_unsent_journal(scenario, variant) for variant in variants]
     for name in RESENDING_PATHS:
         cases += [
@@ -202,4 +226,4 @@ def list_version_1_cases(scenario: Scenario) -> list[Case]:
         retry_with_later_creation_time(scenario, name, PAYING_PATHS[name]) for name in ("transfer", "send_payment")
     ]
     cases += [show_superseded_cancel(scenario, name, path) for name, path in CANCELLING_PATHS.items()]
-    return [*cases, resume_interrupted_copy(scenario), cancel_signed_retry(scenario), settle_after_cancel(scenario)]
+    return [*cases, refuse_stale_journal(scenario), cancel_signed_retry(scenario), settle_after_cancel(scenario)]
