@@ -1,4 +1,4 @@
-# Bug 1128: `quorum analyze` and `swap` directly after "In effect" use the previous membership
+# Bug 1128 (partly fixed): `quorum analyze` and `swap` directly after "In effect" use the previous membership
 
 A model tester found it. It is a remaining case of [bug 1105](1105-proposal-after-in-effect-is-stale.md), and no regression from its fix.
 
@@ -12,3 +12,9 @@ After the replacement of an operator key, `swap --dry-run` with the new key exit
 **Cost** (counted). One more read from each listed node. A blocked barrier delays `quorum analyze` by 2 s, or by 5 s if a listed node is also unresponsive.
 
 **Test.** `test_bug_1128_*` in `testing/regressions`.
+
+## Open
+
+`swap` also skips the barrier read if the listed validator's margin is null, as when a failed link leaves it without a quorum of available validators.
+Directly after the replacement of an operator key, it then says "no validator of this operator matches" (3 of 3 runs of a model tester). Nothing is sent. No fix was tried, for lack of time.
+`test_bug_1128_swap_follows_a_change_without_a_margin` is expected to fail.

@@ -6,7 +6,7 @@ use std::sync::Once;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
-use futures_util::future::{Either, join_all, maybe_done, select, select_ok};
+use futures_util::future::{Either, join, join_all, maybe_done, select, select_ok};
 use qledger_client::{ChainState, Client, ClientError, ClientOptions, ProofError, StateLocation, VerifiedHeader};
 use qledger_schema::ErrorCode;
 use qledger_types::{CertifiedHeader, Genesis, TrustedHeader};
@@ -47,9 +47,16 @@ pub fn confirm_header(
 ) -> Result<Confirmation> {
     // Nodes come first, because a trusted header confirms no later block.
     let mut node_failure = String::from("no node is listed");
-    let mut node_error = None;
+    let (mut node_error, mut has_early_answer) = (None, false);
     if network.devnet.is_some() || !network.urls.is_empty() {
-        match run_async(async { Ok(confirm_with_nodes(&network.build_client(NODE_TIMEOUT)?, certified).await) }) {
+        let first_attempt = async {
+            // A node may contradict the header and stop before a later status request. A timeout hides that answer.
+            let client = network.build_client(NODE_TIMEOUT)?;
+            let (result, has_status) = join(confirm_with_nodes(&client, certified), has_status_answer(network)).await;
+            has_early_answer = has_status? || result.as_ref().is_err_and(is_node_answer);
+            Ok(result)
+        };
+        match run_async(first_attempt) {
             Ok(Ok(header)) => {
                 let text = format!("{}, from the listed nodes", convert_header(&header));
                 return Ok(Confirmation { text, is_online: true });
@@ -64,10 +71,11 @@ pub fn confirm_header(
     if let Some(trusted) =
         network.trusted_header.filter(|trusted| *trusted == genesis_header || contains_header(*trusted))
     {
-        if node_error.is_some()
-            && let Some(text) = run_async(compare_with_nodes(network, genesis, certified, trusted))?
-        {
-            return Ok(Confirmation { text, is_online: true });
+        if let Some(error) = &node_error {
+            if let Some(text) = run_async(compare_with_nodes(network, genesis, certified, trusted))? {
+                return Ok(Confirmation { text, is_online: true });
+            }
+            ensure!(!has_early_answer, describe_refusal(error));
         }
         let text = format!("{trusted}, from --trusted-header ({node_failure})");
         return Ok(Confirmation { text, is_online: false });
@@ -81,7 +89,7 @@ pub fn confirm_header(
         )
     })?;
     if let Some(error) = node_error {
-        ensure!(!run_async(has_answering_node(network, &error))?, describe_refusal(&error));
+        ensure!(!has_early_answer && !run_async(has_answering_node(network, &error))?, describe_refusal(&error));
     }
     Ok(Confirmation { text: format!("{}, from the client state", convert_header(&header)), is_online: false })
 }
@@ -148,13 +156,22 @@ pub fn is_pruned(error: &ClientError) -> bool {
     error.get_code() == Some(ErrorCode::HistoryUnavailable)
 }
 
-/// Whether `error` is a node's answer, or a node answers a status request, which needs no quorum.
+/// A confirmation fails with `Config` if a node serves another block at the trusted header's height.
+fn is_node_answer(error: &ClientError) -> bool {
+    error.get_code().is_some() || matches!(error, ClientError::Config(_))
+}
+
 async fn has_answering_node(network: &NetworkArguments, error: &ClientError) -> Result<bool> {
+    Ok(is_node_answer(error) || has_status_answer(network).await?)
+}
+
+/// Whether a node answers a status request, which needs no quorum.
+async fn has_status_answer(network: &NetworkArguments) -> Result<bool> {
     let nodes = network.build_raw_clients()?;
     let requests = nodes.iter().map(|node| {
         Box::pin(async { node.get_status().await.map(drop).or_else(|error| error.get_code().map(drop).ok_or(())) })
     });
-    Ok(error.get_code().is_some() || matches!(tokio::time::timeout(NODE_TIMEOUT, select_ok(requests)).await, Ok(Ok(_))))
+    Ok(matches!(tokio::time::timeout(NODE_TIMEOUT, select_ok(requests)).await, Ok(Ok(_))))
 }
 
 /// The unverified head of each listed node that answers, by descending height. Fails if one answers with an error code.

@@ -418,7 +418,7 @@ impl Auditor {
             Err(error) if error.is::<NodesBehind>() => {
                 return self.confirm_trusted_heights(&mut source, last.height, error);
             }
-            Err(error) => return self.confirm_descendant(last, trusted).map(|text| (last.height, text)).ok_or(error),
+            Err(error) => return self.confirm_descendant(last, trusted)?.map(|text| (last.height, text)).ok_or(error),
         };
         let is_online = confirmation.is_online || self.anchor.has_node_header;
         if has_node_link || is_online && self.link_to_nodes(&mut source, last)? {
@@ -446,23 +446,36 @@ impl Auditor {
     /// Confirms a later block of the listed nodes that descends from `last`, and returns the header that confirms it.
     /// The request for `last` itself times out if one node is stopped and the others have pruned it.
     /// `trusted` is the trusted header, if it is in one history with `last`.
-    fn confirm_descendant(&self, last: TrustedHeader, trusted: Option<TrustedHeader>) -> Option<String> {
+    fn confirm_descendant(&self, last: TrustedHeader, trusted: Option<TrustedHeader>) -> Result<Option<String>> {
         // Without a trusted header, the search at the start has run, and shows whether a node answers.
         if trusted.is_none() && !self.anchor.has_node_header {
-            return None;
+            return Ok(None);
         }
-        // A new search from the source's end, because the nodes may have pruned an earlier anchor.
-        let (network, mut source, mut anchor) = (&self.arguments.network, self.open_source().ok()?, Anchor::default());
-        anchor.query_nodes(network, &self.genesis, &mut source, Height::MAX).ok()?;
-        let block = anchor.node_block.filter(|block| block.height > last.height)?;
-        let certified = source.read_certified_header(block.height).ok()??;
-        let mut is_ancestor =
-            |header: TrustedHeader| source.trace_ancestors(block, header.height).is_ok_and(|own| own == header);
-        let text = match trusted.filter(|trusted| trusted.height <= last.height || is_ancestor(*trusted)) {
-            Some(trusted) => format!("{trusted}, from --trusted-header, and {block}, from the listed nodes"),
-            None => confirm_header(network, &self.genesis, &certified, |_| false).ok()?.text,
+        let (network, mut source, mut gap_height) = (&self.arguments.network, self.open_source()?, None);
+        let block = loop {
+            // A new search from the source's end, because the nodes may have pruned an earlier anchor.
+            let mut anchor = Anchor::from_source_end(gap_height);
+            anchor.query_nodes(network, &self.genesis, &mut source, last.height)?;
+            let Some(block) = anchor.node_block.filter(|block| block.height > last.height) else { return Ok(None) };
+            let ancestor = source.trace_ancestors(block, last.height)?;
+            if ancestor == last {
+                break block;
+            }
+            if ancestor.height <= last.height || source.has_other_branch(ancestor)? {
+                return Ok(None);
+            }
+            gap_height = Some(ancestor.height);
         };
-        is_ancestor(last).then_some(text)
+        let Some(certified) = source.read_certified_header(block.height)? else { return Ok(None) };
+        if let Some(trusted) = trusted
+            && (trusted.height <= last.height || source.trace_ancestors(block, trusted.height)? == trusted)
+        {
+            return Ok(Some(format!("{trusted}, from --trusted-header, and {block}, from the listed nodes")));
+        }
+        match confirm_header(network, &self.genesis, &certified, |_| false) {
+            Err(error) if error.downcast_ref().is_some_and(is_conclusive) => Err(error),
+            result => Ok(result.ok().map(|confirmation| confirmation.text)),
+        }
     }
 
     /// Returns `error` unless each node's head is an ancestor of the trusted header, which then proves the heights up to

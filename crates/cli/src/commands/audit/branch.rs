@@ -25,6 +25,8 @@ pub struct Anchor {
     pub gap_height: Option<Height>,
     /// The lowest known height at which the source has a block, but not that of the listed nodes.
     pub mismatch_height: Option<Height>,
+    /// Whether a search starts at the highest possible height, instead of the last audited one.
+    starts_at_max_height: bool,
 }
 
 impl Anchor {
@@ -34,6 +36,10 @@ impl Anchor {
             None => None,
         };
         Ok(Self { trusted_block, ..Self::default() })
+    }
+
+    pub fn from_source_end(gap_height: Option<Height>) -> Self {
+        Self { gap_height, starts_at_max_height: true, ..Self::default() }
     }
 
     /// The higher one of the two proved blocks.
@@ -99,7 +105,8 @@ async fn find_network_block(
     let stored_height = source.find_last_height()?.unwrap_or(0);
     let latest = read_with_halt_fallback(client, async || client.get_latest_header().await).await?;
     let max_height = anchor.gap_height.map_or(stored_height, |height| height - 1).min(latest.height);
-    let (mut height, mut step) = (last_height.min(max_height), SEGMENT_HEIGHTS);
+    let start_height = if anchor.starts_at_max_height { max_height } else { last_height.min(max_height) };
+    let (mut height, mut step) = (start_height, SEGMENT_HEIGHTS);
     while height < max_height
         && let Err(error) = client.get_header(height).await
     {
