@@ -380,3 +380,14 @@ up to the extension (C15). The product follows that rule, and the checker lacked
 The checker now adds it, from its own record of when it delivered the proposal to that process. It does so only after that process has left a failed round, and up to C15's limit.
 It does not model the extension's level. The seed passes, with one such prevote.
 `extension_covers_only_the_time_since_the_arrival_of_a_proposal` scripts the case. It fails if the product grants the whole extension regardless of the arrival (1 run).
+
+## The sweep of cb42581d
+
+Of 200,799 new seeds (201 ranges of 999 from 420,000,001, none with 320 validators), 8 failed, all in the progress check. None violates safety.
+The simulator from the start of the session fails all 8 at the same simulated time, with the same message. No check was changed.
+
+| Seeds | Bug | Evidence in the trace (simulated) |
+|---|---|---|
+| 420,036,154 | [1165](bugs/1165-blocks-only-at-standby-halt-the-chain.md) | Only the standby of a validator with 62% of the stake, and a Byzantine twin, commit height 11. At the heal the twin stops, and the signer, at height 12, returns to the primary, at height 10 |
+| 420,005,002, 420,005,934, 420,020,634, 420,024,906, 420,117,784 and 420,177,513 | [978](bugs/978-slow-validator-never-votes-in-a-flood.md) | A Byzantine validator floods its lane, and the node's executor permanently needs 4.8 s for a block (1.5 s in 420,117,784). After the heal the node has the batches of every block, and fetches each final block |
+| 420,190,252 | **Unresolved**, with no number or test | One of 31 validators has a permanent link limit of 100 kB/s, and restarts. It then fetches 5 blocks per second, which is the chain's rate. After 90 s it is 5 heights behind, is still `syncing` with a recovering signer, and answers no client. The other 30 are live. A saturated link is the suspected cause, which was not confirmed |
