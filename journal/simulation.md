@@ -390,4 +390,4 @@ The simulator from the start of the session fails all 8 at the same simulated ti
 |---|---|---|
 | 420,036,154 | [1165](bugs/1165-blocks-only-at-standby-halt-the-chain.md) | Only the standby of a validator with 62% of the stake, and a Byzantine twin, commit height 11. At the heal the twin stops, and the signer, at height 12, returns to the primary, at height 10 |
 | 420,005,002, 420,005,934, 420,020,634, 420,024,906, 420,117,784 and 420,177,513 | [978](bugs/978-slow-validator-never-votes-in-a-flood.md) | A Byzantine validator floods its lane, and the node's executor permanently needs 4.8 s for a block (1.5 s in 420,117,784). After the heal the node has the batches of every block, and fetches each final block |
-| 420,190,252 | **Unresolved**, with no number or test | One of 31 validators has a permanent link limit of 100 kB/s, and restarts. It then fetches 5 blocks per second, which is the chain's rate. After 90 s it is 5 heights behind, is still `syncing` with a recovering signer, and answers no client. The other 30 are live. A saturated link is the suspected cause, which was not confirmed |
+| 420,190,252 | [1183](bugs/1183-limited-link-blocks-recovery.md) | One of 31 validators has a permanent link limit of 100 kB/s, and restarts. It then fetches 5 blocks per second, which is the chain's rate. After 90 s it is 5 heights behind, is still `syncing` with a recovering signer, and answers no client. The other 30 are live. The cause is not confirmed |

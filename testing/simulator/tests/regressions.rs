@@ -1,5 +1,5 @@
-//! Scenario families that force the faults behind a bug that the simulation found. No test pins a generated seed: one
-//! RNG draws every delay, so any change in message order gives that seed another schedule.
+//! Scenario families that force the faults behind a bug that the simulation found. Only the test of bug 1183 pins a
+//! generated seed: one RNG draws every delay, so any change in message order gives that seed another schedule.
 
 use qledger_simulator::{Behavior, BugKind, ExecutorBug, Fault, Scenario, ScriptedFault, run_scenario, run_seeds};
 use qledger_types::testing::DEFAULT_STAKES;
@@ -139,4 +139,14 @@ fn test_bug_979_validator_votes_while_a_lane_is_withheld_from_it() {
         scenario.behaviors.extend([Behavior::WithholdLane, Behavior::Equivocate]);
         scenario.script = vec![(1000, ScriptedFault::Crash { node: 0, downtime_ms: 12_000 })];
     });
+}
+
+/// Node 1 restarts behind a permanent link limit of 100 kB/s, and then stays 5 heights behind with a recovering signer.
+/// No scripted scenario reproduces this yet. If the test stops panicking, check whether the seed still has those faults.
+#[test]
+#[should_panic(expected = "known issue 1183")]
+fn test_bug_1183_validator_with_a_limited_link_recovers_after_a_restart() {
+    let Some(violation) = run_scenario(&Scenario::generate(420_190_252, None), false).violation else { return };
+    assert!(violation.ends_with("after the heal: node 1 does not answer clients"), "unexpected violation {violation}");
+    panic!("known issue 1183 {violation}");
 }
