@@ -63,17 +63,18 @@ def pause_nodes(devnet: Devnet, *node_indexes: int) -> Iterator[None]:
 
 
 @contextmanager
-def run_process(*command: str) -> Iterator[None]:
-    with subprocess.Popen(command) as process:
+def run_process(*command: str, process_group: int | None = None) -> Iterator[int]:
+    """Yields the process id."""
+    with subprocess.Popen(command, process_group=process_group) as process:
         try:
-            yield
+            yield process.pid
         finally:
             process.kill()
 
 
 def delay_disk_syncs(
     devnet: Devnet, node_index: int, delay: str, thread_name: str | None = None
-) -> AbstractContextManager[None]:
+) -> AbstractContextManager[int]:
     """Delay each sync of a node's threads, or only of those named `thread_name`."""
     threads = Path(f"/proc/{read_node_entry(devnet, node_index)['pid']}/task").iterdir()
     thread_ids = []

@@ -1,6 +1,7 @@
 """Measures a light member's latency on a devnet with short blocks, while another member overloads the network."""
 
 import json
+import os
 import subprocess
 import time
 from collections.abc import Iterator
@@ -23,6 +24,8 @@ TRANSACTIONS_PER_PROBE = 4096
 FILE_ROW_COUNT, FILE_SENDER_COUNT = 1_000_000, 1000
 # A light flow is a neighbour for one minute (D3), and `pay` can take longer to prepare its rows.
 LIGHT_RENEWAL_INTERVAL_S = 15
+# The default of `nice`.
+NICE_INCREMENT = 10
 BULK_ARGUMENTS = ["bench", "--rate=1200000", "--bulk=1000"]
 # The heavy member's command and entry nodes. The light member uses only node 0.
 OVERLOADS = {
@@ -100,10 +103,13 @@ def run_overload(devnet: Devnet, name: str, seconds: int) -> Iterator[int]:
                 renewal_time = time.monotonic() + LIGHT_RENEWAL_INTERVAL_S
             return count_admissions(client, devnet) > initial_count + light_count
 
-        # A real client has its own machine.
-        with run_process("nice", *command):
+        # A real client has its own machine, so the heavy flow has a lower priority than the nodes.
+        # `pay` gets it only after preparing its rows, because other tests would starve that phase.
+        prefix = [] if arguments == ["pay"] else ["nice"]
+        with run_process(*prefix, *command, process_group=0) as process_id:
             wait_until(lambda: count_admissions(client, devnet) > initial_count)
             wait_until(has_begun)
+            os.setpriority(os.PRIO_PGRP, process_id, os.getpriority(os.PRIO_PROCESS, 0) + NICE_INCREMENT)
             yield light_count
 
 
