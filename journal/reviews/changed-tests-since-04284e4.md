@@ -385,3 +385,14 @@ Python's are non-strict. The only new `should_panic`, of bug 1067, is determinis
 Of the Python cases that CI selects in the changed files, about 180 ran on a loaded machine, and only that of 1165 had an unexpected result.
 Those of 1161 (a timeout of 3 s) and 1168 (a deadline of 35 s, of which they took 10 s) depend on the machine's speed, and passed on 2 cores.
 The programs lacked the fixes of 1175 to 1178, so the test of 1175 failed at its final assertion, and the command's passing cases of 1176 to 1178 were not run. Nor was any Rust test.
+
+## After b331af0d
+
+Another model tester, who wrote none of these changes, read them.
+
+- `test_bug_928_*` | the fixture repeats the halt until reads pass the barrier | as strict: the same assertions
+- `test_no_body_of_version_1_*` | a stale copy need not sign after a later transfer of version 1 | weaker, justified by K23. A new case checks that refusal and the debits
+- `test_stale_journal_pays_once_*` | two cases moved to their own chain | as strict: the same assertions
+- `test_bug_319_*` | avoids the sector with the last record's header | weaker, justified by a limit of docs/storage.md, which is now an expected failure and a known issue
+- `test_api_overload.py[payment-file]` | `pay` gets its lower priority after it has prepared its rows. Beside other tests that took 31 s of the 60 s limit, on d050194c too, and it exceeded the limit once in CI | as strict, by a further reviewer
+- `test_stalled_disk_raises_an_alert` | requests the status before the stall | weaker but justified, by a further reviewer, who would rather fix the node: the expected failure of bug 1185 has the excluded case

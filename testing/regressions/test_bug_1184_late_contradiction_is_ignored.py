@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import subprocess
 import threading
 import time
 
@@ -40,7 +41,7 @@ def test_bug_1184_contradiction_prevents_the_offline_confirmation(is_initially_u
         if not is_initially_unreachable:
             node_reachable.set()
 
-        def start_command(command_line: str):
+        def start_command(command_line: str) -> tuple[subprocess.Popen[str], threading.Event]:
             block_served = threading.Event()
 
             def record_request(path, _body, forward):
@@ -51,7 +52,7 @@ def test_bug_1184_contradiction_prevents_the_offline_confirmation(is_initially_u
                     block_served.set()
                 return response
 
-            nodes = [start_http_proxy(cluster, record_request), STOPPED_INDEX]
+            nodes: list[int | str] = [start_http_proxy(cluster, record_request), STOPPED_INDEX]
             option = f"--trusted-header={height}:{abandoned_hash}"
             return cluster.start_command(command_line, option, nodes=nodes, machine=command_line[:5]), block_served
 

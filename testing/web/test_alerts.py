@@ -30,6 +30,7 @@ from devnet_process import (
 )
 from ports import find_free_port
 from qledger.devnet import Devnet
+from regression import check_regression, mark_known_bug
 
 RULES_PATH = REPOSITORY / "deploy/alerts.yml"
 
@@ -137,8 +138,18 @@ def test_validator_with_a_retired_key_raises_an_alert(devnet: Devnet, prometheus
 
 
 def test_stalled_disk_raises_an_alert(devnet: Devnet, prometheus: Prometheus) -> None:
+    # Without an earlier request, the status depends on which sync stalls first (bug 1185).
+    wait_until(lambda: httpx.get(f"{devnet.urls[0]}/v1/status", trust_env=False).json()["state"] == "live")
     with delay_disk_syncs(devnet, 0, "100s"):
         prometheus.wait_for_alert("QledgerStalled", 0)
         assert prometheus.run_query('qledger_state{instance="0",state="live"} == 0')
         assert httpx.get(f"{devnet.urls[0]}/v1/status", trust_env=False).json()["state"] == "stalled"
     prometheus.wait_for_series('qledger_state{instance="0",state="live"} == 1')
+
+
+@mark_known_bug(1185)
+def test_bug_1185_first_status_request_reports_a_stalled_commit(devnet: Devnet, prometheus: Prometheus) -> None:
+    with delay_disk_syncs(devnet, 0, "100s", "ledger-commit"):
+        prometheus.wait_for_alert("QledgerStalled", 0)
+        with check_regression():
+            assert httpx.get(f"{devnet.urls[0]}/v1/status", trust_env=False).json()["state"] == "stalled"
