@@ -32,6 +32,10 @@ HONEST_TOKEN, ABUSIVE_TOKEN = "1" * 32, "2" * 32
 SENDER_THREAD_COUNT = 16
 MEMORY_RELEASE_SECONDS = 5
 RESULT_NAMES = {0: "admitted", 1: "settled", 2: "rejected", 5: "refused"}
+# The goals of an overload, on 16 idle cores. A missed goal sets the exit status to 1.
+MAX_MEDIAN_LATENCY_RATIO = 2
+MIN_HEAVY_RATE = 8000
+MAX_MEDIAN_REFUSAL_MS = 50
 
 
 @dataclass(frozen=True)
@@ -39,11 +43,10 @@ class Signer:
     chain_id: bytes
     key_path: Path
     account: int
-    expiry_height: int
 
     def build_request(self, action: Action, invalid_share: float, transaction_count: int) -> bytes:
         key = SecretKey.read_file(self.key_path)
-        sign_action = partial(sign_transaction, self.chain_id, key, self.account, action, self.expiry_height)
+        sign_action = partial(sign_transaction, self.chain_id, key, self.account, action)
         records = [sign_action().data for _ in range(transaction_count)]
         # Another body's signature decodes, so it costs a whole verification.
         other_signature = sign_action().data[-64:]
@@ -59,7 +62,7 @@ def prepare_submissions(
     key_path = devnet.directory / f"{account}.key"
     key.write_file(key_path)
     status = httpx.get(f"{devnet.urls[1]}/v1/status", trust_env=False).json()
-    signer = Signer(bytes.fromhex(status["chain_id"]), key_path, account, status["height"] + 1000)
+    signer = Signer(bytes.fromhex(status["chain_id"]), key_path, account)
     sizes = [request_size] * (rate * (seconds + 3) // request_size)
     with ProcessPoolExecutor(8) as pool:
         requests = list(pool.map(partial(signer.build_request, action, invalid_share), sizes))
@@ -115,7 +118,7 @@ def measure_scenario(name: str, seconds: int) -> float:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         devnet = stack.enter_context(run_devnet(directory, "--cores-per-node=4", account_count=100_000))
         load, stop, tokens_file = SCENARIOS[name](devnet, seconds), threading.Event(), directory / "tokens"
-        tokens_file.write_text(f"honest {HONEST_TOKEN}\nabusive {ABUSIVE_TOKEN}\n")
+        tokens_file.write_text(f"honest {HONEST_TOKEN} operator\nabusive {ABUSIVE_TOKEN} operator\n")
         node = stack.enter_context(restart_node(devnet, 0, {"tokens_file": tokens_file}, stderr=subprocess.DEVNULL))
         summary = stack.enter_context(ThreadPoolExecutor(1)).submit(load, devnet.urls[0], stop)
         # The abusive client gets the first claim on every limit.
@@ -135,8 +138,8 @@ def measure_scenario(name: str, seconds: int) -> float:
         return p99_ms
 
 
-def measure_overload(name: str, seconds: int) -> None:
-    """Uses 100 ms blocks, and takes the usual latency from the same network."""
+def measure_overload(name: str, seconds: int) -> list[str]:
+    """Returns the missed goals. Uses 100 ms blocks, and takes the usual latency from the same network."""
     with tempfile.TemporaryDirectory() as directory, run_member_devnet(Path(directory)) as devnet:
         usual = measure_light_member(devnet, seconds)
         with run_overload(devnet, name, seconds):
@@ -147,6 +150,14 @@ def measure_overload(name: str, seconds: int) -> None:
         f"slowest of {len(loaded.refusal_times_ms)} refusals {max(loaded.refusal_times_ms, default=0):.0f} ms",
         flush=True,
     )
+    refusal_ms = statistics.median(loaded.refusal_times_ms or [0])
+    goals = {
+        f"p50 ratio below {MAX_MEDIAN_LATENCY_RATIO}": loaded.p50_ms < MAX_MEDIAN_LATENCY_RATIO * usual.p50_ms,
+        "no failed request of the light member": loaded.failed_request_count == 0,
+        f"over {MIN_HEAVY_RATE}/s for the heavy member": loaded.heavy_rate > MIN_HEAVY_RATE,
+        f"median refusal within {MAX_MEDIAN_REFUSAL_MS} ms": refusal_ms < MAX_MEDIAN_REFUSAL_MS,
+    }
+    return [f"{name}: {goal}" for goal, is_met in goals.items() if not is_met]
 
 
 def run_benchmark() -> None:
@@ -156,16 +167,18 @@ def run_benchmark() -> None:
     parser.add_argument("--scenarios", nargs="+", choices=[*SCENARIOS, *OVERLOADS], default=[*SCENARIOS, *OVERLOADS])
     arguments = parser.parse_args()
     raise_descriptor_limit()
-    results = defaultdict(list)
+    results, missed_goals = defaultdict(list), []
     baseline = ["baseline"] if SCENARIOS.keys() & arguments.scenarios else []
     for _, name in itertools.product(range(arguments.repeats), dict.fromkeys(baseline + arguments.scenarios)):
         if name in OVERLOADS:
-            measure_overload(name, arguments.seconds)
+            missed_goals += measure_overload(name, arguments.seconds)
         else:
             results[name].append(measure_scenario(name, arguments.seconds))
     medians = {name: statistics.median(values) for name, values in results.items()}
     for name, median in medians.items():
         print(f"{name}: median p99 {median:.0f} ms, {median / medians['baseline'] - 1:+.1%}")
+    if missed_goals:
+        raise SystemExit("missed goals: " + "; ".join(missed_goals))
 
 
 if __name__ == "__main__":

@@ -20,9 +20,9 @@ from api_load import run_bench
 from nacl import bindings
 
 from devnet_process import find_program, run_command, run_devnet
-from qledger import JoinMember, Payment, SecretKey
+from qledger import JoinMember, Payment, SecretKey, generate_reference
 from qledger.devnet import Devnet
-from qledger.transactions import Order, sign_bulk
+from qledger.transactions import sign_bulk
 from qledger.transport import encode_records
 
 BULK_SIZE = 4096
@@ -33,7 +33,7 @@ def hash_to_scalar(data: bytes) -> bytes:
 
 
 class CustodyKey(SecretKey):
-    """Test key 0 of crates/load/src/keys.rs, which has no Ed25519 seed."""
+    """Test key 0 of crates/tools/load/src/keys.rs, which has no Ed25519 seed."""
 
     def __init__(self) -> None:
         self._scalar = hash_to_scalar(b"qledger insecure test account keys v1")
@@ -51,8 +51,8 @@ def get_height(devnet: Devnet) -> int:
 
 
 def join_member(devnet: Devnet, chain_id: bytes, accounts: range) -> None:
-    key, order, height = CustodyKey(), Payment(0, os.urandom(16), JoinMember(1)).encode_order(), get_height(devnet)
-    orders = (Order((account, order.id[1]), order.action, 0, height, 300) for account in accounts)
+    key, order = CustodyKey(), Payment(0, generate_reference(), JoinMember(1)).encode_order()
+    orders = (order._replace(id=(account, order.id[1])) for account in accounts)
     bulk = sign_bulk(chain_id, key, [order.encode_body(key.public_key) for order in orders])
     body = encode_records(b"QLTX", chain_id, 0, [transaction.data for transaction in bulk])
     url, headers = f"{devnet.urls[0]}/v1/transactions/batch?wait_ms=30000", {"Content-Type": "application/octet-stream"}

@@ -1,7 +1,7 @@
-"""Measures one Python process that sends one payment per call, from many threads, and verifies every receipt.
+"""Measures one Python process that sends one payment per call, by threads or futures, and verifies every receipt.
 
-The load is open-loop: latency runs from the scheduled time. Senders and recipients are Zipf-distributed. Each
-sender has its own key, and is opened by a genesis account of the test network. Run from the repository root:
+The load is open-loop: latency runs from the scheduled time. Senders and recipients are Zipf-distributed. The
+senders have --keys keys, and each is opened by a genesis account of the test network. Run from the repository root:
 
     PYTHONPATH=sdk/python:testing/harness python benchmarks/python_gateway.py --genesis FILE --node URL,URL
 """
@@ -11,19 +11,23 @@ import gc
 import json
 import math
 import os
+import queue
 import random
 import sys
 import threading
 import time
 from collections import Counter
 from collections.abc import Sequence
+from concurrent.futures import Future
 from dataclasses import dataclass
 from datetime import UTC, datetime
+from functools import partial
+from itertools import cycle, islice
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import TypeVar
 
 from devnet_keys import GenesisAccountKey
-from qledger import Client, OpenAccount, OutcomeUnknown, Payment, SecretKey, Settled, Transfer, read_genesis
+from qledger import Client, OpenAccount, Outcome, OutcomeUnknown, Payment, SecretKey, Settled, Transfer, read_genesis
 from qledger.devnet import Devnet
 
 SENDER_COUNT = 2000
@@ -49,14 +53,14 @@ class Row:
     latency_s: float = math.inf
 
 
-def open_senders(client: Client, account_count: int) -> list[tuple[int, SecretKey]]:
+def open_senders(client: Client, account_count: int, key_count: int) -> list[tuple[int, SecretKey]]:
     funding_keys = {
         account: GenesisAccountKey(account)
         for account in random.sample(range(account_count), min(account_count, SENDER_COUNT))
     }
-    keys, height = [SecretKey.generate_key() for _ in funding_keys], client.get_latest_header().height
+    keys = list(islice(cycle(SecretKey.generate_key() for _ in range(key_count)), len(funding_keys)))
     payments = [
-        Payment(account, os.urandom(16), OpenAccount(key.public_key, SENDER_BALANCE), unused_through=height)
+        client.create_payment(account, OpenAccount(key.public_key, SENDER_BALANCE))
         for account, key in zip(funding_keys, keys, strict=True)
     ]
     senders = []
@@ -71,8 +75,9 @@ def draw_zipf(items: Sequence[T], count: int) -> list[T]:
     return random.choices(items, [rank**-ZIPF_EXPONENT for rank in range(1, len(items) + 1)], k=count)
 
 
-def build_schedule(client: Client, account_count: int, rate: int, seconds: int) -> list[Row]:
-    senders = draw_zipf(open_senders(client, account_count), rate * seconds)
+def build_schedule(client: Client, account_count: int, arguments: argparse.Namespace) -> list[Row]:
+    rate, seconds, accounts = arguments.rate, arguments.seconds, open_senders(client, account_count, arguments.keys)
+    senders = islice(cycle(accounts), rate * seconds) if arguments.round_robin else draw_zipf(accounts, rate * seconds)
     recipients = draw_zipf(random.sample(range(account_count), min(account_count, MAX_RECIPIENTS)), rate * seconds)
     return [
         Row(index / rate, key, sender, os.urandom(16), Transfer(recipients[index], random.randint(1, 100)))
@@ -80,21 +85,51 @@ def build_schedule(client: Client, account_count: int, rate: int, seconds: int) 
     ]
 
 
-def send_row(client: Client, row: Row, mode: str) -> str:
-    """Return `settled` only if the verified receipt has the row's fields."""
+def build_payment(row: Row) -> Payment:
+    return Payment(row.sender, row.reference, row.transfer, created_at=datetime.now(UTC))
+
+
+def send_row(client: Client, row: Row, mode: str) -> Outcome:
     if mode == "two-step":
         transaction = client.sign_transaction(
             row.key, row.sender, row.transfer, reference=row.reference, created_at=datetime.now(UTC)
         )
-        outcome = client.submit_transaction(transaction)
-    else:
-        options: dict[str, Any] = {"created_at": datetime.now(UTC)} if mode == "created-at" else {}
-        outcome = client.send_payment(row.key, Payment(row.sender, row.reference, row.transfer, **options))
+        return client.submit_transaction(transaction)
+    return client.send_payment(row.key, build_payment(row))
+
+
+def compute_status(row: Row, outcome: Outcome) -> str:
+    """Return `settled` only if the verified receipt has the row's fields."""
     if not isinstance(outcome, Settled):
         return outcome.reason[:60] if isinstance(outcome, OutcomeUnknown) else type(outcome).__name__.lower()
     receipt, expected = outcome.receipt, (row.sender, row.reference, row.transfer.recipient, row.transfer.amount)
     is_expected = (receipt.sender, receipt.reference, receipt.recipient, receipt.amount) == expected
     return "settled" if is_expected else "wrong_receipt"
+
+
+def record_outcome(row: Row, start_time: float, outcome: Outcome) -> None:
+    row.status = compute_status(row, outcome)
+    if row.status == "settled":
+        row.latency_s = time.monotonic() - start_time - row.offset_s
+
+
+def run_futures(client: Client, rows: list[Row]) -> float:
+    """Start every payment from this thread. Return the elapsed seconds."""
+    start_time, finished = time.monotonic(), queue.SimpleQueue[None]()
+
+    def finish_row(row: Row, future: Future[Outcome]) -> None:
+        try:
+            record_outcome(row, start_time, future.result())
+        finally:
+            finished.put(None)
+
+    for row in rows:
+        if (delay_s := start_time + row.offset_s - time.monotonic()) > 0:
+            time.sleep(delay_s)
+        client.start_payment(row.key, build_payment(row)).add_done_callback(partial(finish_row, row))
+    for _ in rows:
+        finished.get()
+    return time.monotonic() - start_time
 
 
 def run_schedule(client: Client, rows: list[Row], thread_count: int, mode: str) -> float:
@@ -107,9 +142,7 @@ def run_schedule(client: Client, rows: list[Row], thread_count: int, mode: str) 
                 return
             if row.offset_s > elapsed_s:
                 time.sleep(row.offset_s - elapsed_s)
-            row.status = send_row(client, row, mode)
-            if row.status == "settled":
-                row.latency_s = time.monotonic() - start_time - row.offset_s
+            record_outcome(row, start_time, send_row(client, row, mode))
 
     threads = [threading.Thread(target=send_rows, daemon=True) for _ in range(thread_count)]
     for thread in threads:
@@ -132,16 +165,18 @@ def parse_arguments() -> argparse.Namespace:
     network.add_argument("--genesis", type=Path, help="the genesis of a test network; needs --node")
     parser.add_argument("--node", help="node URLs, separated by commas. QLEDGER_TOKEN gives the token")
     parser.add_argument("--ca-certificate", type=Path)
-    parser.add_argument("--rate", type=int, default=3000, help="payments per second")
+    parser.add_argument("--rate", type=int, default=5000, help="payments per second")
     parser.add_argument("--seconds", type=int, default=120)
     parser.add_argument("--window-seconds", type=int, default=5)
     parser.add_argument("--threads", type=int, default=1000, help="must exceed the rate times the mean latency")
-    parser.add_argument("--mode", choices=["created-at", "lookup", "two-step"], default="created-at")
+    parser.add_argument("--keys", type=int, default=SENDER_COUNT, help="1 for a bank's custody key")
+    parser.add_argument("--round-robin", action="store_true", help="use the senders in turn, so no calls share a key")
+    parser.add_argument("--mode", choices=["created-at", "two-step", "futures"], default="created-at")
     arguments = parser.parse_args()
     if arguments.genesis and not arguments.node:
         parser.error("--genesis needs --node")
-    if min(arguments.rate, arguments.seconds, arguments.window_seconds, arguments.threads) < 1:
-        parser.error("--rate, --seconds, --window-seconds and --threads must be at least 1")
+    if min(arguments.rate, arguments.seconds, arguments.window_seconds, arguments.threads, arguments.keys) < 1:
+        parser.error("--rate, --seconds, --window-seconds, --threads and --keys must be at least 1")
     return arguments
 
 
@@ -151,11 +186,14 @@ def main() -> None:
     urls = arguments.node.split(",") if arguments.node else Devnet(arguments.devnet).urls
     token = os.environ.get("QLEDGER_TOKEN")
     with Client(genesis, urls, token=token, ca_certificate=arguments.ca_certificate) as client:
-        rows = build_schedule(client, genesis.account_count, arguments.rate, arguments.seconds)
+        rows = build_schedule(client, genesis.account_count, arguments)
         # The schedule is no part of a gateway, so the garbage collector should not scan it.
         gc.freeze()
         start_cpu_s = time.process_time()
-        elapsed_s = run_schedule(client, rows, arguments.threads, arguments.mode)
+        if arguments.mode == "futures":
+            elapsed_s = run_futures(client, rows)
+        else:
+            elapsed_s = run_schedule(client, rows, arguments.threads, arguments.mode)
         cpu_s = time.process_time() - start_cpu_s
     statuses, window_size = Counter(row.status for row in rows), arguments.rate * arguments.window_seconds
     windows = [rows[start : start + window_size] for start in range(0, len(rows), window_size)]

@@ -1,4 +1,4 @@
-"""Times a validator's first start, checkpoint, restart and state sync, and an executor's restart.
+"""Times a validator's first start, checkpoint, restart and state sync, an executor's restart, and a halt's backlog.
 
 See docs/performance.md. With two validators the chain halts while one is down, so their restarts are not under load.
 """
@@ -12,6 +12,7 @@ import signal
 import subprocess
 import tempfile
 import time
+import urllib.request
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
 from datetime import datetime
@@ -21,7 +22,7 @@ from typing import Any
 TIMEOUT_SECONDS = 600
 POLL_INTERVAL_SECONDS = 0.02
 AGING_RATE = 200_000
-LOAD_RATE = 15_000
+BACKLOG_METRIC = "backlog_transactions"
 FIRST_VOTE = "cast the first vote"
 IMPORTED = "executor reproduced the certified root"
 # The log messages that end each phase of a start.
@@ -106,6 +107,23 @@ class Validator:
         self.pid = self.processes.enter_context(run_process(command, self.log_path)).pid
         return self.describe_start()
 
+    def read_metric(self, name: str) -> float:
+        with urllib.request.urlopen(f"{self.entry['api'].rstrip('/')}/metrics", timeout=30) as response:
+            lines = response.read().decode().splitlines()
+        return next(float(line.split()[-1]) for line in lines if line.startswith(f"qledger_{name} "))
+
+    def halt_chain(self, seconds: float, observer: "Validator", rate: int) -> str:
+        """Pauses this validator, and times the backlog until `observer` has less than one second of load left."""
+        os.kill(self.pid, signal.SIGSTOP)
+        try:
+            time.sleep(seconds)
+            backlog_count = observer.read_metric(BACKLOG_METRIC)
+        finally:
+            os.kill(self.pid, signal.SIGCONT)
+        start_time = time.monotonic()
+        wait_until("the backlog has settled", lambda: observer.read_metric(BACKLOG_METRIC) < rate)
+        return f"{time.monotonic() - start_time:.2f} s ({backlog_count:.0f} transactions)"
+
     def restart_executor(self) -> str:
         name = self.entry["implementation"]
         self.reset_log()
@@ -130,21 +148,26 @@ def measure_network(options: argparse.Namespace, account_count: int, directory: 
         raise RuntimeError(f"the devnet exited: {(directory / 'devnet.log').read_text()}")
     entries = json.loads(manifest_path.read_text())["nodes"]
     validators = [Validator(entry, options.restart_cores, processes) for entry in entries]
-    largest, smallest = validators[0], validators[-1]
+    largest, smallest, entry_node = validators[0], validators[-1], validators[options.validators // 4]
     print(f"{account_count} accounts\nfirst start: {smallest.describe_start()}", flush=True)
     # An empty disk then needs a state sync.
     (directory / "devnet/genesis.checkpoint").unlink()
 
     bench = ["taskset", "-c", options.load_cores, options.binary, "bench", "--devnet", str(directory / "devnet")]
-    bench += ["--unique", f"--node={entries[0]['api']}"]
-    aging = [f"--rate={AGING_RATE}", f"--seconds={options.transfers // AGING_RATE}", "--bulk=1000"]
+    bench += ["--unique", f"--node={entry_node.entry['api']}"]
+    aging = [f"--rate={AGING_RATE}", f"--seconds={options.transfers // AGING_RATE}", f"--bulk={options.bulk}"]
     subprocess.run(bench + aging, check=True, stdout=subprocess.DEVNULL)
     smallest.wait_for_event("wrote a checkpoint")
     durations = [int(line.rpartition("elapsed_ms=")[2]) for _, line in smallest.list_events("wrote a checkpoint")]
     print(f"checkpoints: {len(durations)}, the longest {max(durations) / 1000:.2f} s", flush=True)
 
+    sync_seconds, sync_count = (
+        smallest.read_metric(f'step_seconds_{name}{{step="signing_record"}}') for name in ("sum", "count")
+    )
+    print(f"mean sync of the signing record: {1000 * sync_seconds / sync_count:.1f} ms", flush=True)
+
     if options.validators == 4:
-        load = [f"--rate={LOAD_RATE}", f"--seconds={TIMEOUT_SECONDS}"]
+        load = [f"--rate={options.rate}", f"--seconds={TIMEOUT_SECONDS}", f"--drain-timeout={TIMEOUT_SECONDS}"]
         processes.enter_context(run_process(bench + load, directory / "bench.log"))
     steps: list[tuple[str, Validator, Callable[[], str]]] = [
         ("restart", smallest, lambda: smallest.restart_node(erase_disk=False)),
@@ -154,6 +177,8 @@ def measure_network(options: argparse.Namespace, account_count: int, directory: 
     if options.validators == 4:
         steps += [("executor", largest, largest.restart_executor)]
         steps += [("restart", largest, lambda: largest.restart_node(erase_disk=False))]
+        if options.halt_seconds:
+            steps += [("halt", largest, lambda: largest.halt_chain(options.halt_seconds, entry_node, options.rate))]
     for name, validator, run_step in steps:
         time.sleep(options.pause_seconds)
         print(f"{name}, {validator.entry['implementation']}: {run_step()}", flush=True)
@@ -164,6 +189,9 @@ def main() -> None:
     parser.add_argument("accounts", type=int, nargs="+", help="the account count of each network")
     parser.add_argument("--validators", type=int, choices=[2, 4], default=4)
     parser.add_argument("--transfers", type=int, default=12_000_000, help="the transfers that age the ledger")
+    parser.add_argument("--bulk", type=int, default=1000, help="how many of them share a signature")
+    parser.add_argument("--rate", type=int, default=15_000, help="the load during the restarts")
+    parser.add_argument("--halt-seconds", type=float, default=0, help="finally pause the largest validator")
     parser.add_argument("--pause-seconds", type=float, default=8, help="the time before each restart")
     parser.add_argument("--binary", default="target/release/qledger")
     parser.add_argument("--validator-cores", default="0-15")

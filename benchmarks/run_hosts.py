@@ -3,7 +3,7 @@
 
 Create the network with `qledger devnet generate --checkpoint PATH`, listing the hosts so that consecutive ones are in
 consecutive regions, and copy it everywhere. Run `start` on every validator host, then `load` on one more host in each
-region, at the same time. The first `load` waits for the nodes, and is a warm-up.
+region, at the same time. Give `--wait` only to a warm-up, or one lagging node delays its region's load.
 """
 
 import argparse
@@ -25,7 +25,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
-READY_TIMEOUT_S = 240
+READY_TIMEOUT_S = 600
 REQUEST_TIMEOUT_S = 10
 Metrics = dict[str, float]
 
@@ -43,6 +43,20 @@ def stop_nodes(directory: Path) -> None:
                 os.close(descriptor)
 
 
+def prepare_genesis_state(arguments: argparse.Namespace, node_directory: Path, account_count: int) -> None:
+    config_path = node_directory / "node.toml"
+    config_text = config_path.read_text()
+    checkpoint_path = Path(tomllib.loads(config_text)["genesis_checkpoint_path"])
+    if not checkpoint_path.exists():
+        command = [arguments.program, "devnet", "checkpoint", "--accounts", str(account_count), checkpoint_path]
+        subprocess.run(command, check=True, capture_output=True)
+    if arguments.move_genesis:
+        moved_path = node_directory / "data/download/genesis.checkpoint"
+        moved_path.parent.mkdir(parents=True)
+        checkpoint_path.rename(moved_path)
+        config_path.write_text(config_text.replace(str(checkpoint_path), str(moved_path)))
+
+
 def start_nodes(arguments: argparse.Namespace) -> None:
     directory: Path = arguments.directory.resolve()
     stop_nodes(directory)
@@ -51,13 +65,11 @@ def start_nodes(arguments: argparse.Namespace) -> None:
         shutil.copytree(arguments.network, directory, dirs_exist_ok=True)
         os.sync()
     genesis = json.loads((directory / "genesis.json").read_text())
-    checkpoint_path = tomllib.loads((directory / "nodes/0/node.toml").read_text())["genesis_checkpoint_path"]
-    if not Path(checkpoint_path).exists():
-        options = ["--accounts", str(genesis["account_count"]), checkpoint_path]
-        subprocess.run([arguments.program, "devnet", "checkpoint", *options], check=True, capture_output=True)
     for index, validator in enumerate(genesis["validators"]):
         if validator["address"].rpartition(":")[0] == arguments.host:
             node_directory = directory / f"nodes/{index}"
+            if not arguments.keep_data:
+                prepare_genesis_state(arguments, node_directory, genesis["account_count"])
             command = [arguments.program, "node", "run", "--config", node_directory / "node.toml"]
             with (node_directory / "node.log").open("ab") as log:
                 process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
@@ -124,7 +136,8 @@ def summarize_metrics(before: list[Metrics], after: list[Metrics], seconds: floa
 def send_load(arguments: argparse.Namespace) -> None:
     network: Path = arguments.network
     region = Region(network, arguments.region, arguments.regions)
-    region.wait_until_live()
+    if arguments.wait:
+        region.wait_until_live()
     command = [arguments.program, "bench", "--json", f"--node={','.join(region.urls)}", *arguments.bench_options]
     command += [f"--genesis={network / 'genesis.json'}", f"--ca-certificate={network / 'api.crt'}"]
     before, start = region.fetch_metrics(), time.monotonic()
@@ -153,10 +166,16 @@ def parse_arguments() -> argparse.Namespace:
     start.add_argument("--host", required=True, help="this host's name in the genesis")
     start.add_argument("--directory", type=Path, required=True, help="the nodes' working copy; it is deleted first")
     start.add_argument("--keep-data", action="store_true", help="restart the nodes of the existing working copy")
+    start.add_argument(
+        "--move-genesis",
+        action="store_true",
+        help="let the node consume the genesis state, so that it is on the disk once",
+    )
     start.set_defaults(run=start_nodes)
     load = commands.add_parser("load", help="run `qledger bench` against one region's nodes")
     load.add_argument("--region", type=int, required=True, help="from 0")
     load.add_argument("--regions", type=int, default=4)
+    load.add_argument("--wait", action="store_true", help="first wait until each node of the region is live")
     load.add_argument("--output", type=Path, help="the file for the whole report")
     load.add_argument("bench_options", nargs="+", help="after `--`, the options of `qledger bench`")
     load.set_defaults(run=send_load)

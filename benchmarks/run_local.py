@@ -19,7 +19,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-STARTUP_TIMEOUT_SECONDS = 180
+STARTUP_TIMEOUT_SECONDS = 900
 POLL_INTERVAL_SECONDS = 0.2
 SHAPES = "zipf uniform few-senders few-receivers moving-hot-set bursts retries one-entry two-entries".split()
 # A block holds at most 245,760 transfers, and `window_limit` must cover a lifetime of full blocks.
@@ -48,6 +48,7 @@ class Case:
     bulk: int = 1
     unique: int = 0
     custody_keys: int = 0
+    linked_state: int = 0
     settings: tuple[str, ...] = ()
 
 
@@ -77,6 +78,34 @@ def fetch_metrics(node: dict[str, Any]) -> str:
         return str(response.read().decode())
 
 
+def has_redundancy(directory: Path) -> bool:
+    """Whether every file of the genesis state has its parity. A node writes the copies, if any, right after."""
+    paths = [*directory.glob("*.state"), *directory.glob("*.part")]
+    return all(Path(f"{path}.parity").exists() for path in paths)
+
+
+def link_genesis_state(binary: str, directory: Path) -> None:
+    """Gives all nodes hard links to one node's copy of the genesis state, so that a large one fits one machine."""
+    # `devnet generate` prepares the API for other hosts, unlike a local devnet.
+    for path in directory.glob("api.*"):
+        path.unlink()
+    for path in directory.glob("nodes/*/node.toml"):
+        path.write_text(re.sub(r"(?m)^(tls_certificate|tls_key|tokens_file) = .*\n", "", path.read_text()))
+    first, *others = sorted((directory / "nodes").iterdir())
+    command = [binary, "node", "run", "--config", str(first / "node.toml")]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
+        assert process.stderr
+        is_ready = any("reproduced the certified root" in line for line in process.stderr)
+        while is_ready and not has_redundancy(first / "data/checkpoints"):
+            time.sleep(POLL_INTERVAL_SECONDS)
+        process.kill()
+    if not is_ready:
+        raise RuntimeError(f"{command} exited with status {process.returncode}")
+    for node in others:
+        shutil.copytree(first / "data/checkpoints", node / "data/checkpoints", copy_function=os.link)
+        shutil.copy(first / "data/format", node / "data")
+
+
 @contextmanager
 def start_devnet(options: argparse.Namespace, case: Case, directory: Path) -> Iterator[list[dict[str, Any]]]:
     """Yields the manifest's nodes once every executor has imported the genesis state."""
@@ -85,6 +114,11 @@ def start_devnet(options: argparse.Namespace, case: Case, directory: Path) -> It
     command += ["--checkpoint", str(options.work_directory / f"genesis-{case.accounts}-{case.custody_keys}.checkpoint")]
     command += [f"--custody-keys={case.custody_keys}"] if case.custody_keys else []
     command += [setting if setting.startswith("--") else f"--set={setting}" for setting in case.settings]
+    if case.linked_state:
+        subprocess.run(
+            [*command[:5], "generate", "--hosts=127.0.0.1", *command[5:]], check=True, stdout=subprocess.DEVNULL
+        )
+        link_genesis_state(options.binary, directory)
     manifest_path, deadline = directory / "devnet.json", time.monotonic() + STARTUP_TIMEOUT_SECONDS
     with tempfile.TemporaryFile("w+") as log, subprocess.Popen(command, stdout=log, stderr=log) as process:
         try:
@@ -126,8 +160,8 @@ def read_cpu_ticks(pid: int) -> Counter[tuple[str, str]]:
             add_ticks("exited", task, -1)
             for child in (task / "children").read_text().split():
                 add_ticks(Path(f"/proc/{child}/cmdline").read_text().split("\0")[-2], Path(f"/proc/{child}"))
-        except (FileNotFoundError, ProcessLookupError):
-            continue  # The thread exited during the iteration.
+        except (FileNotFoundError, ProcessLookupError, IndexError):
+            continue  # The thread exited during the iteration, or its child did and has an empty `cmdline`.
     return ticks
 
 
@@ -158,7 +192,7 @@ def run_case(options: argparse.Namespace, case: Case) -> dict[str, Any]:
         "passed": result.returncode == 0,
         "report": report,
         "verifications_per_transfer": round(verified_count / report["sent"] / len(nodes), 2),
-        "transfers_per_verification_group": round(verified_count * 1e6 / max(timings["verification", "count"], 1)),
+        "signatures_per_verification_group": round(verified_count * 1e6 / max(timings["verification", "count"], 1)),
         "mean_ms": {
             name: round(1000 * timings[name, "sum"] / count, 1)
             for (name, kind), count in sorted(timings.items())

@@ -30,6 +30,7 @@ tests:
       - { series: 'qledger_voting{instance="abstaining"}', values: "0x20" }
       - { series: 'qledger_evidence_found_total{instance="witness"}', values: "0x4 1x15" }
       - { series: 'qledger_foreign_votes_total{instance="duplicate"}', values: "0x4 1x15" }
+      - { series: 'qledger_verifier_disagreements_total{instance="verifier"}', values: "0x4 1x15" }
       - { series: 'qledger_history_conflicts_total{instance="conflict"}', values: "0x4 1x15" }
       - { series: 'qledger_api_reload_failed{instance="tokens"}', values: "0x4 1x15" }
       - { series: 'qledger_observers_reload_failed{instance="observers"}', values: "0x4 1x15" }
@@ -48,6 +49,7 @@ tests:
           - { labels: '{alertname="QledgerNotVoting",instance="abstaining"}', value: 1 }
           - { labels: '{alertname="QledgerEquivocation",instance="witness"}', value: 1 }
           - { labels: '{alertname="QledgerDuplicateValidator",instance="duplicate"}', value: 1 }
+          - { labels: '{alertname="QledgerVerifierDisagreement",instance="verifier"}', value: 1 }
           - { labels: '{alertname="QledgerConflictingHistory",instance="conflict"}', value: 1 }
           - { labels: '{alertname="QledgerReloadFailed",instance="tokens"}', value: 1 }
           - { labels: '{alertname="QledgerReloadFailed",instance="observers"}', value: 1 }
@@ -122,31 +124,34 @@ tests:
         exp_samples:
           - { labels: '{alertname="QledgerHalted",instance="a"}', value: 1 }
       - { expr: 'ALERTS{alertstate="firing"}', eval_time: 8m, exp_samples: [] }
-  - name: after a failover in a halt, only the node with the signer has the halt alert
+  - name: a former primary raises no alert as a spare, unless it could not take the signer
     interval: 1m
     input_series:
-      - { series: 'qledger_halt_seconds{instance="former"}', values: "0 60 stale" }
-      - { series: 'qledger_standby{instance="former"}', values: "0 0 1 1 stale" }
-      - { series: 'qledger_halt_seconds{instance="active"}', values: "_ _ 120+60x5" }
-      - { series: 'qledger_standby{instance="active"}', values: "1 1 0x5" }
+      - { series: 'qledger_validator{instance="former"}', values: "1 0x30" }
+      - { series: 'qledger_voting{instance="former"}', values: "1 0x30" }
+      - { series: 'qledger_spare_ready{instance="former"}', values: "_ 1x19 0x10" }
     promql_expr_test:
+      - { expr: 'ALERTS{alertstate="firing"}', eval_time: 19m, exp_samples: [] }
       - expr: 'count by (alertname, instance) (ALERTS{alertstate="firing"})'
-        eval_time: 6m
+        eval_time: 25m
         exp_samples:
-          - { labels: '{alertname="QledgerHalted",instance="active"}', value: 1 }
-  - name: a former primary keeps the halt alert while the node with the signer is syncing or isolated
+          - { labels: '{alertname="QledgerSpareNotReady",instance="former"}', value: 1 }
+  - name: a guard's alert names its check, also if the first scrape already has the refusal
     interval: 1m
     input_series:
-      - { series: 'qledger_halt_seconds{instance="former"}', values: "0 60 stale" }
-      - { series: 'qledger_standby{instance="former"}', values: "0 0 1x6" }
-      - { series: 'qledger_halt_seconds{instance="active"}', values: "_ _ 0 0 stale _ _ 0 0" }
-      - { series: 'qledger_state{instance="active",state="syncing"}', values: "1x3 0x4" }
+      - { series: 'qledger_guard_refusals_total{instance="running",check="lock"}', values: "0 0 1x20" }
+      - { series: 'qledger_guard_refusals_total{instance="running",check="input"}', values: "0x22" }
+      - { series: 'qledger_guard_refusals_total{instance="started",check="header"}', values: "1x22" }
+      - { series: 'qledger_guard_failures_total{instance="running"}', values: "0 0 1x20" }
+      - { series: 'qledger_uptime_seconds{instance="started"}', values: "0+60x22" }
     promql_expr_test:
-      - expr: 'count by (instance) (ALERTS{alertname="QledgerHalted"})'
-        eval_time: 6m
+      - expr: 'count by (alertname, instance, check) (ALERTS{alertstate="firing"})'
+        eval_time: 4m
         exp_samples:
-          - { labels: '{instance="former"}', value: 1 }
-      - { expr: 'ALERTS{alertname="QledgerHalted"}', eval_time: 8m, exp_samples: [] }
+          - { labels: '{alertname="QledgerGuardRefused",instance="running",check="lock"}', value: 1 }
+          - { labels: '{alertname="QledgerGuardRefused",instance="started",check="header"}', value: 1 }
+          - { labels: '{alertname="QledgerGuardFailed",instance="running"}', value: 1 }
+      - { expr: 'ALERTS{alertstate="firing"}', eval_time: 20m, exp_samples: [] }
   - name: faults of one host
     interval: 1m
     input_series:
@@ -229,3 +234,14 @@ tests:
         eval_time: 5m
         exp_samples:
           - { labels: '{alertname="QledgerThinQuorumMargin",instance="partial"}', value: 1 }
+  - name: a certificate alerts 14 days before it expires, and a node without TLS never does
+    interval: 1m
+    input_series:
+      - { series: 'qledger_api_certificate_expiry_timestamp_seconds{instance="soon"}', values: "1000000x5" }
+      - { series: 'qledger_api_certificate_expiry_timestamp_seconds{instance="later"}', values: "2000000x5" }
+      - { series: 'qledger_api_certificate_expiry_timestamp_seconds{instance="plaintext"}', values: "0x5" }
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="QledgerCertificateExpiring"})
+        eval_time: 2m
+        exp_samples:
+          - { labels: '{instance="soon"}', value: 1 }

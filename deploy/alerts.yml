@@ -1,21 +1,14 @@
 # Prometheus alert rules for a scrape job named qledger. Test them with `promtool test rules deploy/alerts-test.yml`.
 # `increase` misses an event before a process's first sample, so each rule with it also tests for a counter that is new.
-# A standby has neither its signer nor peers until the failover, so four rules exempt it.
 groups:
   - name: qledger
     rules:
-      # A former primary's last value is obsolete once another node that has caught up reports whether the chain is halted.
-      - record: qledger:halt_seconds
-        expr: >-
-          0 * (qledger_standby == 1)
-          and on (job) (qledger_halt_seconds unless on (job, instance) qledger_state{state="syncing"} == 1)
-          or (qledger_halt_seconds unless qledger_standby == 1)
       # A node that is down, starting, stalled or isolated has no such series, so its last value stands.
       - alert: QledgerHalted
-        expr: last_over_time(qledger:halt_seconds[10m]) > 15
+        expr: last_over_time(qledger_halt_seconds[10m]) > 15
         labels: { severity: critical }
         annotations:
-          summary: No block is being finalized. Follow docs/halt-runbook.md.
+          summary: No block is being finalized. Follow docs/operating/halt-runbook.md.
       - alert: QledgerStalled
         expr: qledger_state{state="stalled"} == 1
         for: 15s
@@ -23,13 +16,13 @@ groups:
         annotations:
           summary: The node is blocked, and neither votes nor knows the network's state. Check its disk and signer.
       - alert: QledgerSigningFailed
-        expr: qledger_signing_failed == 1 unless qledger_standby == 1
+        expr: qledger_signing_failed == 1
         for: 15s
         labels: { severity: critical }
         annotations:
           summary: The validator's key fails or its signer does not answer. The node's log has the cause.
       - alert: QledgerIsolated
-        expr: qledger_isolated == 1 unless qledger_standby == 1
+        expr: qledger_isolated == 1
         for: 15s
         labels: { severity: critical }
         annotations:
@@ -38,12 +31,12 @@ groups:
         expr: qledger_fork_height > 0
         labels: { severity: critical }
         annotations:
-          summary: Two conflicting blocks were finalized, and this node has stopped. Follow docs/halt-runbook.md.
+          summary: Two conflicting blocks were finalized, and this node has stopped. Follow docs/operating/recovery.md.
       - alert: QledgerDispute
         expr: qledger_disputed == 1 or delta(qledger_last_dispute_height[10m]) > 0
         labels: { severity: critical }
         annotations:
-          summary: Executors disagree about a block. Run `qledger dispute`, as docs/halt-runbook.md describes.
+          summary: Executors disagree about a block. Run `qledger dispute`, as docs/operating/halt-runbook.md describes.
       - alert: QledgerDiverged
         expr: qledger_state{state="diverged"} == 1
         labels: { severity: critical }
@@ -69,13 +62,18 @@ groups:
       # The range covers a validator that restarts with an unregistered key, and so becomes an observer.
       - alert: QledgerNotVoting
         expr: >-
-          ((qledger_voting == 0 and max_over_time(qledger_validator[1d]) == 1)
-          or max without (state) (qledger_state{state="syncing"}) == 1)
-          unless qledger_standby == 1
+          (qledger_voting == 0 and max_over_time(qledger_validator[1d]) == 1 unless qledger_spare_ready)
+          or max without (state) (qledger_state{state="syncing"}) == 1
         for: 10m
         labels: { severity: warning }
         annotations:
           summary: The node has been syncing or not voting for 10 minutes. See `qledger status`, and check key_path after a rotation.
+      - alert: QledgerSpareNotReady
+        expr: qledger_spare_ready == 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: The spare could not take the signer. `qledger status` at that node has the cause.
       - alert: QledgerExecutorFailed
         expr: >-
           increase(qledger_executor_failures_total[10m]) > 0
@@ -84,6 +82,18 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: An executor crashed, hung or contradicted a certificate. `qledger status` has the cause.
+      - alert: QledgerGuardRefused
+        expr: >-
+          increase(qledger_guard_refusals_total[10m]) > 0
+          or (qledger_guard_refusals_total > 0 and ignoring (check) qledger_uptime_seconds < 600)
+        labels: { severity: critical }
+        annotations:
+          summary: The guard refused a request at its {{ $labels.check }} check, so the node or the guard has a bug. See docs/operating/guard.md.
+      - alert: QledgerGuardFailed
+        expr: increase(qledger_guard_failures_total[10m]) > 0 or (qledger_guard_failures_total > 0 and qledger_uptime_seconds < 600)
+        labels: { severity: warning }
+        annotations:
+          summary: A guard crashed, hung or did not start. The node signs nothing until it has restarted it. The log has the cause.
       - alert: QledgerExecutorSlow
         expr: qledger_executor_slow == 1
         for: 1m
@@ -126,6 +136,11 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: The tokens file, the TLS certificate or the observers file is invalid. The node's log has the cause.
+      - alert: QledgerCertificateExpiring
+        expr: (qledger_api_certificate_expiry_timestamp_seconds > 0) - time() < 14 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: The API's TLS certificate expires within 14 days. Replace its files; the node reloads them.
       - alert: QledgerEquivocation
         expr: >-
           qledger_jailed_validators > 0
@@ -141,6 +156,13 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: Another process has voted with this validator's key. Stop it, or rotate the key.
+      - alert: QledgerVerifierDisagreement
+        expr: >-
+          increase(qledger_verifier_disagreements_total[1h]) > 0
+          or (qledger_verifier_disagreements_total > 0 unless (qledger_verifier_disagreements_total offset 1h and qledger_uptime_seconds > 3600))
+        labels: { severity: critical }
+        annotations:
+          summary: One signature verifier accepts what the other rejects. `qledger status` names the signature.
       - alert: QledgerConflictingHistory
         expr: >-
           increase(qledger_history_conflicts_total[1h]) > 0
@@ -183,7 +205,7 @@ groups:
         for: 10m
         labels: { severity: warning }
         annotations:
-          summary: The node lacks the last day's payment ids and refuses new payments, or lacks history that it archives. Replace no other node's disk meanwhile. A store that starts after the genesis needs archive_store.first_required_height.
+          summary: The node lacks blocks that it must hold, or history that it archives. Replace no other node's disk meanwhile. A store that starts after the genesis needs archive_store.first_required_height.
       - alert: QledgerHistoryIncomplete
         expr: qledger_incomplete_blocks > 256 or qledger_unindexed_heights > 32
         for: 6h

@@ -19,7 +19,7 @@ Only the last was built. The others were rejected by reasoning.
 
 ## Each part's gain
 
-Simulated, in `crates/api/src/fair_share/tests.rs`: one node, a capacity of 450,000/s, three times that offered, and a light member with
+Simulated, in `crates/node/api/src/fair_share/tests.rs`: one node, a capacity of 450,000/s, three times that offered, and a light member with
 15,000/s whose usual p99 is 158 ms. The model has no CPU contention.
 
 | Case | p99 without the part | p99 with it |

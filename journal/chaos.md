@@ -39,7 +39,7 @@ two rounds ahead of its peers; if it is that round's proposer, it proposed a fre
 - Rejected without building: no fresh proposal in the first rounds after a start. That delays every restart and genesis.
 - Chosen: recovery answers carry the disputed block. The report is unproven, so it serves for one proposal and never
   vouches for the block's time. The same run then stayed on its block, with a peak of 164 MiB.
-  `crates/replica/tests/restart_in_dispute.rs` is the regression test, and `long-halt` now checks the block's hash.
+  `crates/protocol/replica/tests/restart_in_dispute.rs` is the regression test, and `long-halt` now checks the block's hash.
 
 If every node restarts at once, the disputed block is still forgotten, and the next block may or may not hold the trigger.
 

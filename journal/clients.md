@@ -126,7 +126,7 @@ At first every call had its own submission, header download, proof request, head
 blocks had a p99 of 165 and 162 ms for `--single`, and 170 ms for `--unique`.
 
 - The first guess was that shared submissions suffice. But on a chain younger than 60 s, every call searched for the height of its creation time.
-- Calls are not signed as one bulk, because a node refuses a bulk whole, and one caller's mistake would fail the others.
+- Calls were at first not signed as one bulk, because a node refuses a bulk whole. [They now are](client-bulks.md).
 - A block's receipt list grows with other members' traffic. A multiproof holds only the caller's receipts, at 104 bytes each, and the siblings around them.
 - A call still waits until the head is durable, in one write per block that all calls share. Returning earlier would let a read after a power loss go below a receipt.
 

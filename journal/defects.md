@@ -19,8 +19,8 @@ All 11 were caught. The simulator runs seeds 0 to 149, in at most 4 s on two thr
 | `voting-gate-skipped` | Simulator | Signed before the voting gate | 46 |
 | `double-proposal-undetected` | Simulator | No evidence after conflicting proposals | 18 |
 | `double-vote-undetected` | The simulator's 600-seed test | No seed reaches `DoubleVoteRecorded` | 0 |
-| `chunk-unverified` | `crates/state` test | A wrong chunk is written | |
-| `min-height-ignored` | `crates/api` test | A read below `min_height` succeeds | |
+| `chunk-unverified` | `crates/storage/state` test | A wrong chunk is written | |
+| `min-height-ignored` | `crates/node/api` test | A read below `min_height` succeeds | |
 
 Chaos scenarios also catch `q1-alone`, `q2-dropped` and `q3-dropped` on real processes ([chaos.md](chaos.md)).
 

@@ -1,5 +1,7 @@
 # The entry node's lookup of payment ids
 
+Rule version 4 replaced this design: see [order-lookup.md](order-lookup.md).
+
 **Problem.** Consensus forgets a payment id after one lifetime. A plain HTTP client that signed its order again was paid twice, at a node that held the
 first receipt. `order_signed_again_after_the_window_gets_its_first_result` fails on d329190. The options below were reasoned, not built, unless a figure is given.
 

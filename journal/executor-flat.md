@@ -125,3 +125,107 @@ Some imports by either binary took 9 to 14 s of CPU and 4 to 6 s. The likely cau
 
 The goal of 0.5 µs is missed, and large blocks gained nothing beyond the noise. SHA-256 is half of their profile: a transfer needs
 an estimated 20 compressions in 9 messages, half of them in the accounts tree, which is 0.35 µs at the best measured rate.
+
+## Rule version 4
+
+**Problem.** One window holds up to 2^27 hashes of 16 bytes at no more than 26 bytes each, in one bucket or in 65,536. A hash
+may occur in every bucket. Growth, sealing and removal must not stall a block, and a transfer should cost less CPU than under
+version 3, which maintains two windows.
+
+The payment index did not fit. Its 8-byte entries cost 13 bytes after a rebuild, it keeps expired entries, and its sequence
+numbers assume that hashes leave in the order in which they arrived.
+
+| Option | Numbers | Decision |
+|---|---|---|
+| Buckets take pages of 32 hashes from one array | 16.4 bytes per hash (computed) | Kept. A 29-bit position leaves 19 bits of a 6-byte entry for the key |
+| Pages of 256 hashes, one for each leaf | 256 MiB for 65,536 buckets of one hash (computed) | Not built |
+| Hash chains through the pages | 24 bytes per hash, but an estimated five dependent cache misses per transfer | Not built |
+| One entry per occurrence: by hash for the highest second, else by hash and second | At most two probe sequences | Kept. Buckets leave by ascending second, so a removal never looks for a successor |
+| Each shard is a heap allocation, rebuilt at a random load factor | Measured: 31.7 bytes per hash at 27M, and 28.5 at 2^27, with the block buffers. The tables account for under 9 | Replaced. It is in the commit "Implement rule version 4 in the flat executor". The excess is attributed to heap fragmentation, which the design had underestimated |
+| Equal shards in one array, which move to longer ranges from the last to the first | Measured: 26.9 and 25.6 bytes per hash, with the block buffers. Between the two sizes, 25.3 | Kept |
+| Admission runs on the executing thread, because it no longer probes a table | Not measured separately | Kept |
+
+Figures are measured with `benches/transfers.rs`: Zipf(1.1) transfers with outputs, `thread_count` 4, execute and commit, at load
+averages of 35 to 80 on 32 cores. Two processes took turns on the same transfers. The table gives the mean CPU time per transfer in
+nanoseconds, with one value for each run. A full window also seals and removes buckets.
+
+| Accounts, block, window | Version 3, growing | Version 4, growing | Version 3, full | Version 4, full | Peak RSS, 3 and 4 |
+|---|---|---|---|---|---|
+| 1M, 1,500, 4.5M | 2,192, 2,237, 2,616 | 2,048, 2,102, 2,502 | 2,288, 2,608, 2,793 | 2,151, 2,445, 2,733 | 414 and 175 MiB |
+| 1M, 45,000, 27M | 1,482, 1,385, 1,469 | 1,460, 1,338, 1,445 | 1,446, 1,468, 1,367 | 1,459, 1,469, 1,392 | 2,074 and 751 MiB |
+| 40M, 15,000, 4.5M | 2,249 | 2,282 | 2,320 | 2,360 | 2,509 and 2,289 MiB |
+| 1M, 245,760, 2^27 | | 1,143 | | 1,164 | 3,337 MiB |
+
+**The CPU goal is met only for small blocks, by 2 to 7%.** With large blocks and a full window, version 4 costs 0 to 2% more. Sealing
+takes what the replay window freed: a transfer needs a computed 0.8 SHA-256 blocks for its hash and its sealed key, where two windows
+needed 0.75, and an index removal and a sort replace the second insertion. SHA-256 is 40% of the profile, and the removal about 4%.
+The workload favours version 3, because all bodies of a block share one expiry.
+
+| Event | Measured |
+|---|---|
+| Blocks of 245,760 up to 2^27 hashes in 273 buckets | Median 269–277 ms of CPU, maximum 407 ms |
+| The same in one bucket | Median 272 ms of CPU, maximum 420 ms. The slowest took 1.2 s of wall time under that load |
+| Blocks of 1,500 at 100,000 transfers/s | Median 3.2–3.9 ms of CPU. The maximum is 14–19 ms, against 6 ms under version 3; once per second a block sorts and seals a whole bucket |
+| An empty block that seals 262,144 sorted keys | 9–15 ms of CPU; 22–38 ms if it first sorts a bucket of about 450,000 |
+| The first seal of one bucket of 2^27 | 3.4 s of wall time, 7.1 s of CPU and 4.0 more bytes per hash. Later blocks take 10–11 ms |
+| The upgrade with 27M carried hashes, with its commit | 0.47, 0.62 and 0.73 s of wall time, which is 17 to 27 ns per hash |
+
+## Partial states
+
+**Problem.** A live validator runs version 4 only on a partial state, over 400M to 1B accounts, in blocks of 1,000 to 245,760 transfers, with up to
+8 pending blocks. The rules must exist once. Verifying a leaf adds 13 SHA-256 blocks to the 13 of its update, and 485 bytes to the request.
+
+| Design question | Choice | Alternatives, none built |
+|---|---|---|
+| Where the accounts are during a block | In the witness's buffer, which the rules mutate. The last leaf ends a witness, so new accounts extend it into a witness of the larger tree, and one function gives the roots before and after | A copy of each leaf: 384 more bytes of memory traffic per leaf |
+| From an id to its offset | A randomly keyed table of the block's leaves, 24 bytes each | An array by branch: 62 MB at 1B accounts, so two memory accesses per leaf in small blocks too. A table that keeps the order: senders could cluster it |
+| When proofs are verified | Before the rules. Threads take turns reading from the pipe, and hash what they read | After the rules, sharing the SHA-256 state of each leaf's unchanged prefix: a computed 3 of about 38 blocks per leaf, but the rules would run on unverified bytes |
+| What a discard needs | The previous branch roots, 36 bytes each. It rehashes the levels above | A log of inner nodes: a computed 109 MB for each pending block of 245,760 uniform transfers over 1B accounts |
+
+The stack broke one assumption of the window: a later pending block can reclaim a removed hash that an earlier block's undo log names. The revert now
+promotes that occurrence only if its index entry still exists. `tests/partial.rs` fails without that condition.
+
+Figures are measured with `benches/transfers.rs`: 40M accounts, a full window, outputs, 1 MiB pipes, `thread_count` 4, execute and commit, at load averages of
+25 to 90 on 32 cores. The binaries took turns on each block, and their replies were compared. Values are the mean CPU time per transfer in
+nanoseconds, one for each run. Differences below about 7% are within the noise.
+
+| Change | 2,500 Zipf | 2,500 uniform | 100,000 Zipf | 100,000 uniform | Decision |
+|---|---|---|---|---|---|
+| No log of inner nodes, in the full form too (with the rest of 23c655f1) | 2,603 → 2,391 | 3,965 → 3,722 | 1,324 → 1,259 | 2,137 → 2,029 | Kept. A full state's discard of 100,000 uniform transfers over 4M accounts rose from 11–14 to 77–92 ms of CPU, and takes 53–62 ms with the kernel |
+| An AVX-512 kernel for equally long messages | 3,323 → 2,708 | 5,253 → 4,223 | 1,740 → 1,451 | 3,875 → 3,377 | Kept |
+| Proof nodes in a compact, reused buffer, and a prefetch of the proofs | 2,708 → 2,622 | 4,223 → 4,022 | 1,451 → 1,412 | 3,377 → 2,969 | Kept |
+| The leaf table is prefetched while it is built, and its lookup is inlined (means of three runs) | 2,417 → 2,381 | 3,626 → 3,596 | 1,235 → 1,303 | 2,740 → 2,567 | Kept, but within the noise |
+| A large witness is read 1,024 proofs at a time, not 128 (means of three runs) | 2,381 → 2,396 | 3,596 → 3,609 | 1,303 → 1,200 | 2,567 → 2,461 | Kept. The pipe's lock was 6% of the profile |
+| Blocks under 8,192 bodies on one thread (means of three runs) | 2,396 → 2,173 | 3,609 → 3,228 | | | Rejected, and not committed. Wall times were equal on the loaded machine, but with idle cores one thread should lose |
+
+The kernel alone, in nanoseconds per message, as the best of 40 repetitions:
+
+| Variant | Node (65 bytes), 32 lanes | Leaf (385 bytes), 32 lanes | Leaf, 16 lanes |
+|---|---|---|---|
+| `tape-sha256` | 39 | 100 | |
+| Masked loads merge the prefix, the payload and the padding; digests are transposed in registers | 21 | 70 | 125 |
+| The compiler may not reorder a round's sums (kept) | 20 | 67 | 95 |
+| The message schedule in memory (not committed) | 21 | 71 | 87 |
+
+That is 9.6 ns per block. About 1,700 vector instructions for 16 blocks, at four per cycle and an assumed 3.3 GHz, give a roofline of 8 ns.
+
+| Block | Full, before (22d7f9a3) | Full, now | Partial, first version (23c655f1) | Partial, now | Its median wall time |
+|---|---|---|---|---|---|
+| 2,500 Zipf | 2,546, 2,693, 2,746 | 2,220, 2,443, 2,477 | 3,010, 3,311, 3,469 | 2,464, 2,664, 2,759 | 6.5–8.1 ms |
+| 2,500 uniform | 3,448, 3,575, 3,538 | 3,025, 2,957, 3,264 | 4,767, 5,011, 4,780 | 3,539, 3,778, 3,846 | 9.8–12.5 ms |
+| 100,000 Zipf | 1,150, 1,221, 1,270 | 1,155, 1,036, 1,058 | 1,737, 1,636, 1,689 | 1,139, 1,205, 1,225 | 136–140 ms |
+| 100,000 uniform | 1,980, 2,095, 2,107 | 1,611, 1,858, 1,711 | 3,352, 3,723, 3,747 | 2,222, 2,559, 2,456 | 216–262 ms |
+| Peak RSS | 2,170–2,321 MiB | 2,169–2,252 MiB | 61–248 MiB | 62–247 MiB | |
+
+| Partial state, one or two runs | 400M accounts | 1B accounts |
+|---|---|---|
+| Import | 0.32–0.48 s of CPU; 401 MiB, or 1.05 bytes per account | 0.76–0.87 s; 995 MiB, or 1.04 bytes |
+| 1,000 Zipf | 2,481 | |
+| 2,500 Zipf | 3,153 | 3,139 |
+| 100,000 Zipf | 1,508 | 1,598 |
+| 245,760 uniform | | 2,690; 500 ms of wall time; peak RSS 1,433 MiB |
+
+Between windows of 6M and 26M hashes, each hash added 25.4 bytes.
+
+SHA-256 is now about 40% of the profile, and the pipes 15 to 20%. **Uniform blocks of 100,000 reached only 380,000 to 460,000 transfers/s** on the loaded machine.
+Their witness has 90 MB, and the likely limit is its passage through the pipe, whose writer allocates and copies every page. A writer that uses `vmsplice` was not tried.

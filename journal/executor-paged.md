@@ -149,3 +149,90 @@ hashing if merged, and 0.9 s block by block.
 The best runs of `import` took 3.1–3.9 s of CPU and 1.1–1.4 s of wall time, against 5.0 s and 2.4 s before. Above the roofline
 are the indexes (1.0 s) and 300,000 faults of small heap pages. The VM returns free memory to its host, so in other runs the
 first touch of each page added up to 10 s of CPU, before and after. Peak RSS is 3.2 GiB after `import`.
+
+## Rule version 4
+
+A hash may take 26 bytes, 16 of which are the hash. The index of version 2 has 8-byte slots, and its FIFO queue cannot hold
+buckets that grow in any order, so version 4 has its own window. Only the chosen design was built; the other rows are calculated.
+
+| Index | Conclusion |
+|---|---|
+| 8-byte slots | Rejected: they need a mean load factor of 0.84 |
+| 6-byte slots with a 16-bit fingerprint | Rejected: a rebuild must read every hash, which is a cache miss each |
+| 7-byte slots with a 24-bit fingerprint, load factor 0.73 to 0.90 | Chosen: a rebuild is sequential |
+
+Shards of up to 32 KiB were first on the heap. Their freed blocks stayed resident, and the resource test failed with 34.5 bytes per
+hash at 4M hashes. Every shard above 4 KiB now has its own memory map, and the test measures 26.2 and 27.4, fixed buffers included.
+
+The figures below are measured before that change, in one run on 4 threads, at a load average of 40 to 100 on 32 cores.
+
+| Case | Result |
+|---|---|
+| 2^27 hashes in one bucket | 25.3 bytes per hash, and 29.3 while it is sealed |
+| The 1,024 `apply` requests of 131,072 hashes that fill it | Median 31 ms, slowest 80 ms |
+| The block that partitions that bucket | 3.8 s |
+| Each later block of 262,144 sealed keys, the removal included | Median 37 ms, slowest 116 ms |
+| The upgrade with 2^25 carried hashes, three runs | 55, 62 and 106 ns of wall time per hash; 88 to 98 ns of CPU in the first two |
+
+Truncating the carried hashes in parallel, in batches of 2^20, then took the upgrade from 47–48 to 40–41 ns per hash in concurrent
+runs, and its CPU time from 100–102 to 108–109 ns. That still misses the specification's 30 ns. One thread fills the arena.
+
+CPU ns per transfer for `execute` and `commit`, with 4M accounts and alternating blocks of 15,000 Zipf(1.1) transfers. Each figure
+is a mean over 150 blocks. The window fills for 300 blocks, and then holds 4.5M hashes. A block of version 3 has one expiry, which
+is that version's cheapest case.
+
+| Version | Filling | Full | Peak RSS |
+|---|---|---|---|
+| 3 | 1,850, 1,797 | 2,028, 1,936, 1,885 | 622 MiB |
+| 4 | 1,836, 1,831 | 2,133, 2,083, 2,017 | 388 MiB |
+
+The target of less CPU than version 3 is missed by 5 to 8% with a full window. Version 4 drops the replay window, but sorts and
+hashes the sealed keys, and deletes each slot. In `perf`, SHA-256 takes 41%, index updates 8%, screening 6% and sorting 3%.
+
+Prefetching four groups of a probe sequence instead of two gained nothing (2,069–2,096 against 1,993–2,094 ns), and has no commit.
+Version 3 took 1,930 ns in that run.
+
+## Partial states
+
+A validator sends each block's accounts with a proof, and stacks up to 8 blocks. Only the first design below was built.
+
+| Pending blocks | Conclusion |
+|---|---|
+| Merge after the reply, and keep an undo log | Chosen: lookups do not depend on the depth, and `commit` only drops a log |
+| A stack of overlays | Rejected: every lookup of a hash, slot or tree node would search each overlay |
+| Keep the old inner nodes in the log | Rejected: several times the memory, to speed up the rare `discard` |
+
+The figures are measured CPU ns per transfer for `execute` without outputs and `commit`, on 4 threads and 1 MiB pipes. The state
+has 40M accounts and 10M hashes, and seals as many keys as it adds. Each figure is a mean over 400 blocks of 2,500 or 16 of 100,000.
+The binaries of one cell took turns on the same blocks, on a 32-core Zen 5 VM at a load average of 30 to 95. Compare only within
+a cell, and take differences below 5% as noise. Zipf has the exponent 1.1.
+
+| Change, on a partial state | Zipf, 2,500 | Uniform, 2,500 | Zipf, 100,000 | Uniform, 100,000 | Conclusion |
+|---|---|---|---|---|---|
+| Prefetch proofs, accounts and logged roots | 3,231 → 3,165 | 5,282 → 5,204 | 1,734 → 1,652 | 3,464 → 3,296 | Kept |
+| Four times the work per woken thread, larger tree tasks | 3,165 → 2,694 | 5,204 → 4,774 | 1,652 → 1,656 | 3,296 → 3,203 | Kept. A block of 2,500 takes 0.6 to 0.8 ms longer |
+| A kernel of 32 lanes for messages of one length | 2,449 → 2,404 | 4,052 → 4,012 | 1,438 → 1,502 | 3,044 → 2,834 | Kept for idle cores, see below |
+| Read up to 2,048 proofs per task instead of 256 | 2,573 → 2,596 | 3,780 → 3,860 | 1,635 → 1,551 | 2,784 → 2,694 | Kept; near the noise |
+| Read up to 4,096 bodies per task instead of 256 | 2,596 → 2,591 | 3,860 → 3,857 | 1,551 → 1,662 | 2,694 → 2,463 | Kept; inconclusive |
+| All of them, against f6e52c97 | 2,847 → 2,465 | 4,452 → 4,045 | 1,534 → 1,407 | 3,007 → 2,715 | |
+| The same changes on a full state, against b80950e5 | 2,434 → 2,190 | 3,584 → 3,287 | 1,193 → 1,207 | 2,102 → 2,091 | From the same run as the row above |
+
+So a partial state costs 13 to 30% more CPU than a full one. With 1B accounts, a block of 245,760 takes 1,529 ns per transfer (Zipf)
+or 3,550 (uniform), and one of 1,000 takes 4,249 (Zipf).
+
+We expected more from the kernel. In isolation it took a tree node from 34–40 to 27 ns and a leaf from 111–126 to 83–88 ns in half
+of the runs, and was up to 20% slower in the others, probably when another process shared the core. SHA-256 is about 38% of the profile.
+
+The pipe and its wakeups are about 20%, and the pipe's lock serializes the sender's copy with ours. With `vmsplice` in the test's
+sender, the executor used 2 to 5% less CPU, and a uniform block of 100,000 took 179 instead of 227 ms, in one run. Resuming a changed
+leaf from the midstate of its verification would save 7% of the compressions (calculated), and was not built.
+
+| Memory after `import` | Peak RSS | Each |
+|---|---|---|
+| Partial, 400M accounts | 388 MiB | 1.01 bytes |
+| Partial, 1B accounts | 963 MiB | 1.01 bytes |
+| Full, 40M accounts | 2,150 MiB | 56.3 bytes |
+| 40M hashes | 986 MiB | 25.8 bytes |
+
+The import of 400M accounts took 0.4 to 1.6 s of CPU in five runs, the read included. Three exceeded the specification's 1 s. In a
+profile, zeroing new pages took longer than hashing, and the first touch of a page is slow on this VM.

@@ -110,3 +110,92 @@ estimate from the profile, and 30M index insertions at an assumed 10 ns take 0.3
 pages took 3.1 to 3.7 s in a separate program, but far less in some imports, probably when the hypervisor had already
 backed the pages. That term explains most of the import's range. The best restart took 3.5 s of CPU time, which
 extrapolates to about 1 s on 4 idle cores; the best wall time under load was 2.3 s. Peak memory is 3.42 GiB.
+
+## Rule version 4
+
+**Problem.** Keep up to 2^27 id hashes in 26 bytes each, of which the hash takes 16. The earlier index needs 14 bytes per entry
+with its heap fragmentation. One hash may be in every bucket, and no growth, sealing or removal may stall a block.
+
+| Option for the index | Bytes per entry | Outcome |
+|---|---|---|
+| The earlier segments, with 8-byte slots | 12 to 15 (measured above) | Too large |
+| 6-byte slots in 16,384 heap segments | 8 and fragmentation, which was about 3.6 before (estimate) | Not built |
+| 7-byte slots in 256 mappings, sorted, with staggered sizes | 8.9 (computed) | Kept |
+
+Entries are deleted explicitly, some blocks after their bucket is removed. Ignoring stale entries, as the payment window does,
+needs locations that are never reused, and pages of interleaved buckets are freed in no fixed order.
+
+Measured through the pipe with 4 threads on a shared 32-core Intel Xeon virtual machine at load average 7 to 73, so wall
+times are upper bounds. Equal runs differ by about 15%. Only the first and last rows were repeated after the last change to the index.
+
+| Case | Result |
+|---|---|
+| CPU per transfer, commit included: 4M accounts, Zipf(1.1), alternating blocks of 45,000, a full window of 4.5M, sealing every tenth block | Version 3: 1.74 µs. Version 4: 1.67 µs. Six earlier runs, also with blocks of 10,000, gave version 4 from 3% less to 1% more |
+| Peak memory per transfer in a window of 6.75M, block buffers included | Version 3: 82 bytes. Version 4: 32 |
+| Peak memory per hash, in one bucket and in 65,536 | 25.6 and 25.8 bytes at 2^24, and 25.3 and 25.4 at 2^27. At 2^23, with the request buffers, up to 26.3 |
+| Growth to 2^27 by write sets of 131,072 | Median 16 ms, maximum 40 ms |
+| Empty block with 65,536 buckets | 1.0 ms of CPU time |
+| Sealing 262,144 keys, with outputs | Median 24 to 41 ms, maximum 76 ms. The block that removes a bucket of 2^27 costs as much CPU time as the others |
+| First sealing block of one bucket of 2^27 | 2.1 s, and 4.0 more bytes per hash. It was 4.1 s with a single-threaded partitioning |
+| Upgrade with 2^25 carried hashes, commit included | 92 to 101 ns of CPU time per hash, and 63 to 66 ns of wall time at load average 70. Before the last change: 104 to 138 ns and 42 to 63 ns |
+
+- **Version 4 is hardly cheaper in CPU time.** It saves the replay window, but sealing costs about 0.15 µs per key, and the
+  compact index moves slots on every insertion and deletion. The account tree and the receipts dominate both versions.
+- **The upgrade's limit of 30 ns per hash is not confirmed.** A quarter of its CPU time is 23 to 25 ns, but no run had four idle cores.
+- **Dropped:** 64-bit sort keys with one gather per task, together with shorter prefetches. They measured no gain.
+- **Kept:** updating one table at a time, with a rolling prefetch. The upgrade's CPU time fell by about 11% in three paired runs.
+
+## Partial states
+
+**Problem.** Execute on a witness instead of the accounts, with up to eight pending blocks, and with one copy of the rules.
+
+These choices have no measured alternative:
+
+- **The witness is modified in place.** The last account's leaf ends it, so a new account is appended to its bytes. One function
+  hashes the proofs before and after the block. A bitmap over the branches, with ranks, finds a proof without hashing an id.
+- **Discard rehashes.** A pending block keeps only the previous records or branch roots. That removed the undo log of digests, also
+  from full states. The slower discard was not measured.
+- **The next block indexes a pending block's ids,** so a lookup probes one index at any depth of the stack. A discard removes them,
+  and indexes again the keys that they displaced.
+
+`benches/transfer_cost.rs` measured the following through the pipe, with outputs and commit, on a shared 32-core AMD EPYC virtual
+machine at load average 25 to 90. There are 40M accounts, and 10M hashes in a window that seals as many as it gains. The programs
+of one comparison take turns on each block. Each cell is one run of 1M transfers. Equal programs differ by up to 6% within a run and
+by 15% between runs. Wall times measured only the load.
+
+| CPU µs per transfer, 1 thread | Zipf, 2,500 | Zipf, 100,000 | Uniform, 2,500 | Uniform, 100,000 |
+|---|---|---|---|---|
+| Full, before partial states (d91f118b) | 2.45 | 1.25 | 3.37 | 1.96 |
+| Full, now | 2.20 | 1.13 | 3.01 | 1.76 |
+| Partial, first version (f38c8716) | 2.79 | 1.51 | 3.87 | 2.50 |
+| Partial, now | 2.45 | 1.34 | 3.43 | 2.29 |
+| Partial, now, 400M accounts | | 1.49 | | 2.86 |
+
+The first three changes below are cumulative. Each gain is near the noise, but their sum recurs in all four cases above.
+
+| Change | Zipf, 2,500 | Uniform, 100,000 | Outcome |
+|---|---|---|---|
+| The id index in 32 mappings with huge pages, and shorter prefetches for lookups | 2.92 to 2.77 | 2.86 to 2.65 | Kept |
+| An AVX-512 kernel that reads leaves and nodes in place | 2.77 to 2.68 | 2.65 to 2.59 | Kept |
+| Prefetching the directory, the proofs and the accounts in separate passes | 2.68 to 2.56 | 2.59 to 2.42 | Kept |
+| Prefetching whole proofs instead of their leaves | | 2.39 to 2.50 | Dropped, never committed |
+| That, with the kernel's rounds inlined | | 2.50 to 2.45 | Dropped, never committed |
+
+With 4 threads, waking the pool and its spinning were the largest cost of a small block:
+
+| Smallest parallel step | Zipf, 1,000 | Zipf, 2,500 | Uniform, 2,500 | Outcome |
+|---|---|---|---|---|
+| 384 records | 4.56 | 3.17 | 4.57 | Before |
+| 384 for pairs of stages, and 8,192 within a stage | 4.13 | 2.90 | 4.03 | Dropped: a third schedule for a similar gain |
+| 2,048 | 3.37 | 2.92 | 4.38 | Kept |
+| 8,192 | 3.29 | 2.47 | 3.66 | Dropped: such a block would take an estimated 20 ms on one thread |
+
+What the higher threshold costs in latency on idle cores was not measured. SHA-256 is now about 40% of a block's samples, and
+the id index's cache misses are 13% of a small block's. Huge pages removed less of those than expected.
+
+| Import, 4 threads | CPU time | Peak memory, above 3.8 MiB |
+|---|---|---|
+| 40M, 400M and 1B accounts | 0.04, 0.30 and 0.76 s | 1.05, 1.00 and 1.00 bytes per account |
+| 16.8M and 134M hashes | 2.5 and 26 s; 3.8 and 33 s before | 26.3 and 25.4 bytes per hash; 25.9 and 25.3 before |
+
+From 8.4M to 16.8M hashes, each adds 25.4 bytes. The window, not the accounts, now bounds a restart.

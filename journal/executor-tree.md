@@ -160,3 +160,106 @@ None of these was committed.
   3,066 to 3,074 MiB.
 - Large blocks did not reach half their CPU time with AVX-512. Hashing is now 26% of their profile. About 24% is tree access,
   mostly cache misses, because copying a node touches two random addresses.
+
+## Rule version 4
+
+A hash may take 26 bytes, of which 16 are the hash. One hash may be in every bucket, and buckets leave in another order than
+their hashes arrived. The payment window's log and index fit none of that.
+
+| Option | Bytes per hash (calculated) | Result |
+|---|---|---|
+| The existing index: 8-byte entries at a load of 56 to 85% | 25.8 to 30.7 | Not built. It also detects expired entries by arrival order |
+| One index per bucket | | Not built: the check for a duplicate would probe every bucket |
+| 6-byte entries, 10 per cache line, at a load of 72 to 90% | 24.4 | Built. A 16-bit tag cannot place an entry in a larger table, so growth rereads the hashes |
+
+A hash's primary entry names its highest second, and each other occurrence has an entry keyed by second and hash. So a
+lookup takes at most two probes. A removed bucket leaves the index over the next blocks, after each commit's reply.
+
+Measured through pipes, with outputs and the commit, on 4 threads at a load average of 40 to 70. The state has 4M accounts,
+and blocks have 25,000 Zipf(1.1) transfers. The window grows to 10M hashes in 400 blocks. Version 3 has one expiry per block,
+which is its best case. Three runs of each version, all at once. CPU ns per transfer:
+
+| Blocks | Version 3 | Version 4 |
+|---|---|---|
+| 11 to 500, mostly growth | 1,591, 1,592, 1,601 | 1,702, 1,707, 1,715 |
+| 501 to 1,000, steady | 1,459, 1,445, 1,422 | 1,546, 1,543, 1,542 |
+
+**The goal of less CPU time than version 3 is missed by 7%.** Version 4 saves the replay window. But it sorts, hashes and
+sends each key once more, and deletes each index entry, where version 3 overwrites it. In a profile, SHA-256 takes 40% under
+both versions. Caching the bucket of a second and a longer radix in the sort gained nothing measurable: the gap was 4 to 8%
+before. Not tried: filling an entry's first group first, so that most operations miss one cache line instead of two.
+
+| Other measurement, one run each | Result |
+|---|---|
+| Growth to 2^27 hashes in blocks of 245,760, with 1,000 accounts | 25.1 bytes per hash. Median block 210 ms, maximum 684 ms (wall time, on the busy machine) |
+| Peak RSS per hash at 6M, 16M and 32M hashes | 27.6, 26.4 and 25.9 bytes, so small windows exceed the limit. The cause was not isolated |
+| The model's resource tests | All pass. They report 28.2 to 28.8 bytes per hash, within their tolerance |
+
+## Partial states
+
+A live validator runs rule version 4 only on partial states, so the witness is the hot path. A touched leaf is hashed twice,
+before and after the block: 26 SHA-256 blocks up to its branch root, where a full state needs 13 (calculated).
+
+### Design
+
+The alternatives were not built, so their sizes are calculated.
+
+| Decision | Alternative | Reason |
+|---|---|---|
+| Tiles of 1,024 branch roots, written in place | The copy-on-write tree above the branches | 1.0 against 1.07 bytes per account, no pointer per node, and 36 bytes per changed branch in a pending block instead of 480 per copied node |
+| The changes are written into the witness, and new accounts are appended to it | Decode the proofs into nodes | The result is a witness of the next state, so one function computes both roots, and the last branch needs no special case |
+| A block's id hashes enter the index after its reply, and a discard reverts them | One small index per pending block | A lookup stays at two probes with 8 pending blocks |
+
+### Measurements
+
+Measured through pipes, with outputs and the commit, on 4 threads at a load average of 30 to 90 on 32 cores. The state has 40M
+accounts and 6M hashes in the window, and time advances at 100,000 transfers/s, so sealing and removals are included. A run has
+180 blocks of 2,500 transfers or 6 of 100,000, after a warm-up. The compared binaries execute each block in turn. Identical
+binaries differed by up to 30% between runs, and wall times showed only the run queue.
+
+CPU ns per transfer, two runs. The first partial version is 3c6a04ca.
+
+| Workload | Witness bytes per transfer | Full | Partial, first | Partial, final | Partial, final, 1 thread |
+|---|---|---|---|---|---|
+| Zipf(1.1), 2,500 | 482 | 2,980, 2,994 | 2,761, 3,210 | 2,534, 2,847 | 1,941 |
+| Zipf(1.1), 100,000 | 285 | 1,168, 1,260 | 1,524, 1,488 | 1,257, 1,288 | 1,255 |
+| Uniform, 2,500 | 968 | 4,592, 4,226 | 4,513, 5,210 | 3,563, 4,070 | 3,188 |
+| Uniform, 100,000 | 928 | 2,191, 2,470 | 2,931, 3,312 | 2,425, 2,632 | 2,304 |
+| Uniform, 2,500, 1B accounts | 970 | | 6,177 | 4,920 | |
+
+| Other measurement, one run each | Result |
+|---|---|
+| Peak RSS per account after an import | Full: 56.7 bytes. Partial: 1.05 with 40M accounts, and 1.00 with 400M and 1B |
+| Import of a partial state, with reading the file | 0.41 CPU seconds for 400M accounts, and 1.04 for 1B |
+| Peak RSS per window hash after an import | 24.9 bytes with 6M hashes, and 24.6 with 32M |
+| An empty block and its commit | 15 to 24 µs of CPU time with 40M to 1B accounts |
+
+### Each change
+
+One thread, one run, in the order of the workloads above. Each row is compared with the one before it. A difference below 5% is
+within noise.
+
+| Change | CPU time |
+|---|---|
+| The changed roots are swapped into the tree and become its undo log; buffers grow by an eighth; searches start near the previous result | −2, −5, −2, −4%. Peak RSS with uniform blocks of 100,000: 485 → 359 MiB |
+| The next batch's proofs are prefetched between SHA-256 blocks | +1, 0, −8, −8% |
+| The AVX-512 kernel loads whole blocks of pairs and leaves, and folds the constants of their padding block | −8, −4, −4, −1%, measured while it was fully unrolled (below) |
+| A large heap advises huge pages for its first 32 MiB too | Not measurable in a short run, because the kernel merges pages later. Huge pages from the start gave −5 to +1% on 4 threads |
+
+SHA-256 is now 40 to 55% of the profile, nearly all in 16 lanes. The kernel's pipe copies and page releases take about 10%, and
+the window's index 10 to 15%, mostly in stalled prefetch instructions. On 4 threads, wakeups took about 15% of the first version's.
+
+### What failed
+
+None of these was committed.
+
+- Threads that take turns to read a segment, and hash it in their own cache, saved no CPU time consistently and raised the wall time by 4 to 34%.
+- A fully unrolled kernel was as fast as the loop in two builds. In a third, with the same instructions at another address,
+  blocks took 30 to 80% more CPU time. The cause was not isolated, and the loop stayed.
+- Tiles of 64 leaves, about one page each, gave −5% with 40M accounts and +2% with 1B, for 3% more memory.
+- Keeping both groups of an index entry within 16 KiB cost 3 to 22% more CPU time and 10 MiB.
+
+Not tried: reusing a leaf's hash state up to its first changed account. It would save about 7% of the hashing (calculated).
+
+On a full state, the median wall time of a block of 2,500 rose by 0.8 to 1.2 ms against ad11998b, at equal CPU time. The index is
+now updated after the reply to `execute`, which may delay the reader on a loaded machine. That was not isolated.

@@ -12,3 +12,5 @@ Nodes on two finalized branches connected, refused each other's blocks, and rais
 | Exit the process | The metric disappears, and the supervisor restarts it in a loop |
 
 Deleting `fork.json` is no way to resume: anyone who holds the other certificate could stop the network again. Hence `resolved_fork_height`.
+
+The [restart manifest](restart-manifest.md) has since replaced `resolved_fork_height` and the procedure around it.

@@ -1,6 +1,6 @@
 # Fuzzing
 
-[docs/testing.md](../docs/testing.md) lists the targets and their oracles.
+[docs/internals/testing.md](../docs/internals/testing.md) lists the targets and their oracles.
 
 ## Design
 

@@ -25,7 +25,7 @@ crash leaves only files that no manifest lists.
 On the 16 machines, one 40 s run with checkpoints and 70 ms blocks had no window above 0.33 s, and wrote 350 bytes per transfer in all.
 That run also had the compact logs and early proposals, so it does not isolate this change.
 
-The rest is from `measure_aging` in `crates/state`, single runs in memory-backed files. The machine was overloaded, so times are CPU times.
+The rest is from `measure_aging` in `crates/storage/state`, single runs in memory-backed files. The machine was overloaded, so times are CPU times.
 Each row is the steady state, except the second, whose memory still grew after 8M transfers, and the last, after 25M.
 
 | Accounts, traffic, transfers per block | Receipts per checkpoint | Bytes per overlay record | Bytes written per transfer | µs per transfer | Overlay; whole heap |

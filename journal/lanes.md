@@ -65,7 +65,7 @@ share always takes forwards, and a proposer's test for a full block counts only 
 | 320 | 1,562/s | 2,811,600 | 51,000/s |
 
 Above that rate an entry node uses 30 s of forward credit and its own bucket, and then refuses with `backlog_full`. A halt's backlog of 27 million
-through one node is accepted and drains in full blocks at 4, 16 and 320 validators (`crates/mempool/tests/rate_quota.rs`).
+through one node is accepted and drains in full blocks at 4, 16 and 320 validators (`crates/protocol/mempool/tests/rate_quota.rs`).
 
 Measured once each, on 32 cores that ran other work at a load average of 60 to 90, with `qledger bench --shape one-entry`:
 

@@ -90,3 +90,50 @@ average of 15 to 25, so not comparable:
 | A copy, without a journal or client state | 12.9 s | 26.8 s |
 
 That journal takes 88 bytes per row.
+
+## Row ids and batch records
+
+Everything above describes rule versions 2 and 3, in which a row was identified by its content. Each kind of edit needed a rule, over twenty bugs followed, and five second payments stayed open.
+Version 4 requires an `id` per row, and the command shrank from 4,023 lines to about 1,300.
+
+| Question | Options | Choice |
+|---|---|---|
+| Where does a machine find the rows' creation time? | From the batch's date, with a proof of absence per time slot: 144 slots a day for up to a year. One record per batch that changes by compare-and-set: a machine at attempt 3 still needs the times of attempts 1 and 2 | One immutable record per attempt. "Create if absent" is then the only operation |
+| A table of its own? | A second slot table in six implementations, with checkpoints, sync and proofs | The hold table, with amount 0 as the tag |
+| A journal? | A cache of settled rows saves the lookups of a rerun, and survives pruning | None. It was the source of most bugs, and a rerun that trusts it cannot notice a changed row. The cost: a rerun needs a node or archive with the batch's blocks |
+| How is "no later attempt" proved? | A sorted table with proofs of absence. Always starting the next attempt uses quota on every rerun | A void of the record's id, whose rejection says whether the record exists |
+| How is a row proved unpaid in an attempt that exists for others? | A lookup proves nothing while the attempt is open. A cancel looks like the user's `--cancel`, after which a correction must not be paid | A transfer of amount 0, which is rejected |
+| What is a correction? | Fields that differ from the last rejection: the stale original on a second machine then counts as a correction of the correction | Fields that differ from every rejection |
+
+A run first looks every row up, and sends nothing if a paid row has changed. Users will take line numbers as ids, and after a sort the unpaid ids would carry paid invoices.
+The digest starts with the date, so that next month's file under last month's id is refused with a cause, instead of being reported as settled.
+
+## A million rows with one honest node
+
+`testing/system/payments/test_million_row_file.py` lists four nodes: one reports every order as expired, one as unknown, one is dead, and the last is honest. Both liars also hide the batch records.
+Machine A is killed after a tenth of the rows, and B after another tenth of the corrected file. Every recipient's credit was exact in both cases, and nothing needed a fix.
+
+**Measured** once, with four validators, 500 ms blocks and Python proxies on a shared 32-core machine. Its load average was 110 for the first column and 160 for the second, so the columns are not comparable.
+
+| Step | Within the window | After the window (a lifetime of 40 s) |
+|---|---|---|
+| Rows that A and B had paid | 298,856 | 249,724 |
+| C and D at once, until each has proved all 1M rows | 36.5 s | 175.2 s |
+| A fifth machine, with nothing to send | 22.0 s | 63.6 s |
+
+After the window, each unpaid row needs a proof of absence in each earlier attempt, so a run made 1.9M lookups before it sent anything. The third attempt's record shows that those took most of the 175 s.
+They were not profiled.
+
+## A batch of an earlier release with a false date
+
+A review found that only `FILE.pay-journal` and the markers of 16 senders stopped such a batch. A user who adds the `id` column often saves the file under a new name, and a later batch of one file name has
+`FILE.HASH.pay-journal`, so both journals were missed.
+
+| Option, compared by reasoning | Result |
+|---|---|
+| Refuse unless a node has every block from before the upgrade | Blocks every new batch on a pruned network |
+| Refuse if the sender's statement has equal payments from before the upgrade | Blocks next month's equal payroll |
+| Look up the earlier reference of every row | Doubles the lookups of every new batch, for as long as the chain exists |
+| **Every journal and link of that id on the machine, every sender's marker, and 256 rows** | Chosen. Each names the batch id, so none blocks a batch with a new id |
+
+The [fault model](../docs/concepts/fault-model.md#what-a-client-cannot-verify) shows that the case without any trace has no fix, and `testing/upgrade/test_upgrade_from_c2c08686.py` asserts that it is paid.

@@ -56,11 +56,22 @@ The rate cannot exceed the thread count divided by the latency, so 200 threads r
 
 HTTP/2 was not measured. Coalescing leaves about ten requests open, and httpx would restore the pool lock. The hedging delays have tests, but their gain was not measured.
 
-## Exactly once
+## Rule version 4
+
+No lookup precedes a payment any more, so `SinglePayer`, the lookups of every node and the statement index are gone, and every call takes one path.
 
 | Question | Rejected | Chosen |
 |---|---|---|
-| A listed node is slow | Reading the statement after a fixed wait: a busy sender's statement outlasts the slow node | Both run at once, and the first sufficient evidence decides |
-| A listed node stays down | Reading the statement for each payment | An index of each sender's references, which later lookups extend |
+| Where receipts come from | A download of the block's whole list, whose cost grows with the other members' load | The multiproof in the submission's answer, as in the Rust client. A proof of absence comes the same way |
+| Which thread signs | The caller's, for the reason above | The batch's thread. The caller only builds the body |
 | A bulk exceeds a proxy's limit | Failing, although the client has the key | Signing the same bodies again in smaller bulks. Their ids do not change |
-| `sign_transaction` for a used reference | A body that is valid from just before the result: after a result of rule version 1, it paid again | A body that expired at the result's height |
+
+The one path costs more than `SinglePayer`. These figures are measured at 1,500 payments/s from 600 threads, pinned, in alternating rounds of 5 s at a load average of 20 to 28:
+
+| Build | µs per payment | p99 in ms |
+|---|---|---|
+| c2c08686 | 358; 369; 360; 310; 344; 309 | 144 to 159 |
+| A batch every 10 ms, beside the first three | 456; 422; 439 | 149 to 170 |
+| A batch every 20 ms, which is chosen, beside the last three | 404; 384; 400 | 146 to 168 |
+
+The two intervals do not differ beyond the noise, and 20 ms halves the requests. A profile shows no single cause of the difference from c2c08686.

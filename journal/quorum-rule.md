@@ -8,7 +8,7 @@ Byzantine stake finalize a wrong root. The rule must stop that, and still finali
 ## Options
 
 The figures come from an exhaustive search in whole percent, with A faulty. The two rows marked * are reproduced
-with the production rule by `crates/quorum/tests/rule.rs`; the others come from the design's model of the same search.
+with the production rule by `crates/safety/quorum/tests/rule.rs`; the others come from the design's model of the same search.
 
 | Rule | Wrong root | Fork | Halt | Live triples |
 |---|---|---|---|---|

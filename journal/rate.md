@@ -125,7 +125,7 @@ Tried without a gain:
 
 ## What remains
 
-Without AVX-512, signatures take 16 to 18 µs, so 18 in all needs another signature library.
+Without AVX-512, signatures take 16 to 18 µs, so 18 in all needs another signature library (built later: `signatures.md`).
 No faster one that follows ZIP-215 is known.
 The first seconds at 140,000/s have twice the later p99 on 16 machines. The cause is not established; fresh memory takes about 14 µs a page on such machines.
 
@@ -146,3 +146,108 @@ With IFMA, Local gave p99 1.9 s at 300,000/s for 30 s, and 18.5 s at 600,000/s i
 
 Against 5617c92, with 4M accounts at 120,000/s for 40 s, in three alternating runs (measured): p99 was 1,699, 1,338 and 1,332 ms, and 610, 601 and 598 ms for 4bf4db5,
 which closes large blocks early. The whole machine used 13% less CPU time.
+
+## Witnesses and page faults
+
+Measured on an idle AMD EPYC without IFMA: four validators on 16 cores, 40M accounts, three alternations of 18 s, which is too short for any target. "Before" has partial executors, the built-in
+verifier and [paced copies](background-writes.md). The machine became faster during the runs, which favours "after", so the rows that name a change are better evidence than the totals.
+The changes ran together, and each row is the CPU time of the threads that one of them affects, in µs per transfer and validator.
+
+| Singly signed, 190,000/s, 500 ms blocks | Before | After |
+|---|---|---|
+| `vmsplice` of the witness: system time of the node's pipe threads | 0.44, 0.39, 0.38 | 0.24, 0.20, 0.21 |
+| The same: system time of the executors, which no longer free the pipe's pages | 0.56, 0.55, 0.54 | 0.50, 0.42, 0.41 |
+| Reused witness buffers: system time of the state's threads | 0.18, 0.16, 0.17 | 0.16, 0.12, 0.11 |
+| **Reverted:** a trim threshold of 8 MiB instead of 1: system time of verification | 0.20, 0.12, 0.12 | 0.05, 0.04, 0.04 |
+| **Reverted:** prefetching in a delta's merge: user time of the state's threads | 2.13, 2.10, 2.04 | 2.26, 2.01, 1.98, **within the noise** |
+| Total | 19.7, 17.0, 16.6 | 18.4, 15.8, 15.6 |
+| p99, ms | 1,766, 1,339, 534 | 2,209, 467, 1,104 |
+
+| Bulks of 1,000, 450,000/s, 200 ms blocks | Before | After |
+|---|---|---|
+| Total | 11.2, 9.3, 8.9 | 12.2, 8.3, 7.7 |
+| p99, s | 18.1, 9.0, 5.6 | 19.8, 6.5, 1.2 |
+
+The two reverted changes are the commit "Keep a signature group's buffers mapped, and prefetch a block's merge", and the totals include them. With that threshold, bug 701's extended test
+kept 70 MiB more after a halt than before it, against a limit of 64. Reusing the verifier's buffers would give that gain without the memory.
+
+A pipe that refers to the node's pages lets an executor keep them, with `splice` or `tee`. The first design sent heap buffers and killed an executor that replied early, which would have exposed
+whatever the heap held next. Each part of a witness now has a mapping that holds nothing else.
+
+| Tried or considered | Result |
+|---|---|
+| Huge pages for the heap (`glibc.malloc.hugetlb=1`), three pairs of 9 s | No clear gain. The state's threads took 1.35, 1.53 and 1.39 µs of user time, against 1.39, 1.47 and 1.40 |
+| The check reuses the witness's leaves | Not built. Its own reads of them take about 0.2 µs in a profile with 10M accounts |
+| A radix sort of the index's postings; a tournament tree for their merge | Not built. The sort and the merge take 0.1 µs each |
+
+**T3, T4 and T14 are missed.** Of the 15.6 µs, signatures take 5.9, the executors 3.3, the witness with the check and the merge 2.1, the API 1.0, the log's encoding and the window's index 0.6, the mesh 0.5, the index 0.4 and
+checkpoints with the scrub 0.7. Bulks saturate 16 cores near 450,000/s; 1,200,000/s would need 3.3 µs, and the executors alone take 2.6. Outside signatures and SHA-256, no function takes over 0.3 µs.
+
+## Against c2c0868
+
+[earlier-figures.md](earlier-figures.md#four-validators-on-one-machine) has the method and the results of three alternations with 522f1e6, without IFMA. All of it is measured. CPU by thread, in µs per transfer and validator:
+
+| | 100,000/s: c2c0868 | 522f1e6 | 400,000/s offered: c2c0868 | 522f1e6 |
+|---|---|---|---|---|
+| Verification | 19.8, 20.8, 18.6 | 7.6, 6.8, 6.4 | 13.2, none, 15.1 | 6.8, 6.0, 5.6 |
+| Executors | 3.2, 3.4, 3.0 | **4.0, 3.6, 3.4** | 1.9, none, 2.3 | **2.9, 2.4, 2.4** |
+| The state's threads | 1.9, 2.1, 1.7 | **2.9, 2.5, 2.3** | 1.1, none, 1.2 | **1.6, 1.3, 1.3** |
+| API | 2.2, 2.5, 1.9 | 2.0, 1.6, 1.5 | 0.9, none, 1.1 | 1.1, 0.9, 0.8 |
+| I/O | 0.7, 0.8, 0.7 | **1.0, 0.8, 0.8** | 0.4, none, 0.5 | 0.6, 0.5, 0.4 |
+
+These divide by the transfers sent, so they understate c2c0868 in the overload, where it did not execute all of them.
+
+**At 100,000/s the whole CPU gain is in verification.** The rest took 11.9, 12.7 and 10.6 µs, and now takes 14.3, 12.3 and 11.6. Witnesses are the likely cause; the changes were not timed apart here.
+In return an executor has an eighth of its memory at that rate. In the overload a node has about 270 MiB more anonymous memory than before.
+
+At 100,000/s, the p99 of each 30 s was 613 to 941 ms with c2c0868, and 533 to 623 ms with 522f1e6. The slowest transfer took 1.18 to 1.26 s, and 1.14 to 1.15 s.
+c2c0868's defaults sustain only 32,768/s, so its two minutes drew on the burst pool.
+
+The virtual CPUs waited 96 s in all for the host during the first round of 522f1e6, and 36 s during the second of c2c0868, against at most 2 s in the others. Those two are each commit's worst.
+The second overload of c2c0868 reached the measurement's timeout of 72 s while its directory was being deleted, so its report was lost.
+
+## Figures of earlier commits
+
+These were in `docs/performance.md`, which defines the set-ups. All are measured, and all precede partial executor states.
+
+### Cost of the fixes since 04284e4
+
+Four validators on an otherwise idle 32-core AMD EPYC machine, with one-second blocks, Zipf load and 5,000 reads/s. The two commits ran alternately, three times each:
+
+```sh
+python3 benchmarks/run_local.py rate=15000,seconds=40,reads=5000,unique=1
+```
+
+| | `04284e4` | `78cf969` |
+|---|---|---|
+| p99 of transfers | 1,068, 1,072, 1,072 ms | 1,073, 1,067, 1,073 ms |
+| CPU per transfer and validator | 61.0, 66.8, 63.1 µs | 66.3, 62.1, 66.8 µs |
+| p99 of reads | 7, 8, 9 ms | 7, 7, 7 ms |
+| A node's memory | 649 to 654 MiB | 609 to 622 MiB |
+
+The [upgrade steps](../CHANGELOG.md) give the costs in disk space and availability.
+
+### Cost of rule version 4
+
+The same set-up without reads or AVX-512 IFMA, in runs of 30 s: `benchmarks/run_local.py rate=15000,seconds=30,unique=1`.
+
+| | `c2c0868` | `756851e` |
+|---|---|---|
+| p99 of transfers | 1,080, 1,072, 1,070 ms | 1,116, 1,076, 1,071 ms |
+| CPU per transfer and validator | 62.4, 61.0, 59.4 µs | 65.9, 59.2, 55.9 µs |
+| A node's memory | 590 to 594 MiB | 563 to 571 MiB |
+
+### Local rates and executor memory
+
+With IFMA at c14eae7, unless a row names another commit. Each run lasted two minutes, with a lifetime of 60 s and a `window_limit` of 2^27.
+
+| | Set-up | Goal then | Measured |
+|---|---|---|---|
+| One signature per transfer, 500 ms blocks | Local | 400,000/s | **280,000/s** with p99 0.83 s |
+| CPU per transfer and validator: singly signed; in bulks | Local | 8 µs | **12.9**; 8.6 µs |
+| The same, singly signed at 140,000/s, without AVX-512 IFMA (`4bf4db5`) | Local | 18 µs | **24.4 to 25.2 µs** |
+
+Of the 12.9 µs, signatures took 4.5 with commonware, the executors 2.7 and the node's check 1.5. A backlog settled at about 300,000/s on four cores.
+
+At 15,000/s, an executor had 3.2 GiB of anonymous memory after 25 min on Small (4bf4db5), and 3.0 to 3.3 GiB after 38 min on Local (1853e05), against a goal of 3.5.
+In the first of those runs the node had 1.8 GiB and still grew by 20 MiB a minute, which was bug 701. A restart on four cores spent 4 to 8 s in the executor's import, beside the live load.

@@ -36,6 +36,6 @@ throughput was not measured.
 ## Found by reading the code
 
 - A damaged membership transition or evidence record was dropped and never replaced, and a node that joined by state sync
-  lacked earlier evidence. Backfill now fetches both (Y10), with tests in `crates/sync`.
+  lacked earlier evidence. Backfill now fetches both (Y10), with tests in `crates/node/sync`.
 - A checkpoint that a joiner had read was released only by the next sync request, so it could stay on disk
   indefinitely. The node now releases it on a timer.

@@ -14,7 +14,7 @@ It fixes bugs 102 to 105 and 115 in consensus. Their files in [bugs/](bugs) desc
 
 ## Tests
 
-`testing/regressions/test_bug_102_rule_version_3.py` uses a validator that admits anything. The sequence of bug 105 debits twice under
+`testing/system/executors/test_majority_executor_without_new_rule.py` uses a validator that admits anything. The sequence of bug 105 debits twice under
 version 2 and once under version 3. A majority executor that runs version 3's blocks under version 2 halts finality at the first body to which V28 or V29 applies.
 The model's tests seed three defects in the two rules, and the differential runner reports each.
 

@@ -55,7 +55,7 @@ Protocol branches:
 ## Bugs found
 
 No seed forked the chain or finalized a wrong result. The tests are in `tests/regressions.rs` of `testing/simulator` and
-`crates/replica`. Each was seen to fail without its fix. `forgotten_block_is_resolved_again` pins a seed, so a change of
+`crates/protocol/replica`. Each was seen to fail without its fix. `forgotten_block_is_resolved_again` pins a seed, so a change of
 timing can make it miss its state.
 
 | Effect | Cause | Fix | Test |
@@ -384,7 +384,7 @@ It does not model the extension's level. The seed passes, with one such prevote.
 ## The sweep of cb42581d
 
 Of 200,799 new seeds (201 ranges of 999 from 420,000,001, none with 320 validators), 8 failed, all in the progress check. None violates safety.
-The simulator from the start of the session fails all 8 at the same simulated time, with the same message. No check was changed.
+An earlier build of the simulator fails all 8 at the same simulated time, with the same message. No check was changed.
 
 | Seeds | Bug | Evidence in the trace (simulated) |
 |---|---|---|

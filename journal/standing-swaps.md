@@ -15,7 +15,7 @@ relabel itself as three implementations and defeat S3.
 | Never record it (chosen) | Each standing vote adds 75 bytes and one signature check until the operator acts. The halt margin is a third of the smallest implementation, 2.3% (calculated) |
 
 A standing vote counts for no more than a plain vote that attests the same set, so it needs no revocation.
-`crates/quorum/tests/standing.rs` checks that on all 46,656 assignments of six validators.
+`crates/safety/quorum/tests/standing.rs` checks that on all 46,656 assignments of six validators.
 
 A crash proves nothing about an executor. Abandoning it for ever would leave the chain dependent on all three others, so the
 old primary returns once it agrees again. The cost is one more timeout for each later block on which it crashes.

@@ -5,13 +5,44 @@ failed_step_count=0
 log_directory=${CARGO_TARGET_DIR:-target}/test-logs
 mkdir -p "$log_directory"
 
+# Usage: record_step NAME EXIT_STATUS SECONDS
+record_step() {
+  local verdict=ok
+  (($2 == 0)) || { verdict=FAILED; failed_step_count=$((failed_step_count + 1)); }
+  step_results+=("$(printf '%-7s%5d s  %s' "$verdict" "$3" "$1")")
+}
+
 # Usage: run_step NAME COMMAND...
 run_step() {
-  local name=$1 start_seconds=$SECONDS verdict=ok
+  local name=$1 start_seconds=$SECONDS status=0
   shift
   echo "==> $name"
-  "$@" || { verdict=FAILED; failed_step_count=$((failed_step_count + 1)); }
-  step_results+=("$(printf '%-7s%5d s  %s' "$verdict" $((SECONDS - start_seconds)) "$name")")
+  "$@" || status=1
+  record_step "$name" $status $((SECONDS - start_seconds))
+}
+
+declare -A background_process_ids
+failed_background_steps=()
+# The output goes to NAME.log in log_directory. Usage: start_background_step NAME COMMAND...
+start_background_step() {
+  rm -f "$log_directory/$1.seconds"
+  (
+    # A background job may ignore these, and the programs under test would inherit that.
+    trap - INT QUIT
+    SECONDS=0 status=0
+    "${@:2}" || status=1
+    echo $SECONDS >"$log_directory/$1.seconds"
+    exit $status
+  ) >"$log_directory/$1.log" 2>&1 &
+  background_process_ids[$1]=$!
+}
+
+# Prints the output of a failed step. Usage: wait_for_background_step NAME DESCRIPTION
+wait_for_background_step() {
+  local status=0
+  echo "==> $2"
+  wait "${background_process_ids[$1]}" || { status=1; cat "$log_directory/$1.log"; failed_background_steps+=("$1"); }
+  record_step "$2 (in the background)" $status "$(cat "$log_directory/$1.seconds" || echo 0)"
 }
 
 print_step_results() {
@@ -37,7 +68,13 @@ exit_after_failure() {
   ((failed_step_count == 0)) || { print_step_results; exit 1; }
 }
 
-install_python_packages() {
-  { [ -x .venv/bin/pip ] || python3 -m venv .venv; } &&
-    .venv/bin/pip install --quiet --disable-pip-version-check --requirement requirements-dev.txt
+# With --tests, the programs get the dependency features of `cargo test`, which therefore does not rebuild them.
+build_programs_and_tests() {
+  cargo build --locked --release --workspace --bins --tests
 }
+
+# The lock lets a second caller wait for a running installation.
+install_python_packages() {
+  flock 9 && { [ -x .venv/bin/pip ] || python3 -m venv .venv; } &&
+    .venv/bin/pip install --quiet --disable-pip-version-check --requirement requirements-dev.txt
+} 9>"$log_directory/venv.lock"

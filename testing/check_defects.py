@@ -7,7 +7,6 @@ The text before a patch's first `diff --git` line holds a description, and pairs
 
     Test: TARGET FILTER        an integration test target, or `lib:PACKAGE` for unit tests, and a test name
     Simulate: ARGUMENTS        arguments of qledger-simulator
-    Scenario: ARGUMENTS        arguments of `qledger-chaos run`; runs only with --scenarios
     Expect: REGEX              must match the output of the failed check, which rules out other failures
 """
 
@@ -29,6 +28,8 @@ REPOSITORY = Path(__file__).resolve().parent.parent
 COMMAND_TIMEOUT_SECONDS = 1800
 OUTPUT_TAIL_LINE_COUNT = 30
 CORES_PER_TREE = 6
+# Only an extended test builds it.
+FAULTY_NODE_PATCH = REPOSITORY / "testing/guard/faulty-node.patch"
 
 
 class DefectError(Exception):
@@ -51,32 +52,28 @@ def build_check(kind: str, arguments: str) -> Check:
     # With --workspace and a test target, Cargo selects the same features for each check, so dependencies build once.
     if kind == "Simulate":
         return Check("cargo build --release --workspace --test simulation", f"qledger-simulator {arguments}")
-    if kind == "Scenario":
-        return Check("cargo build --release --workspace --bins", f"qledger-chaos run {arguments}")
     target, _, test_name = arguments.partition(" ")
     package = target.removeprefix("lib:")
     selection = f"--workspace --test {target}" if package == target else f"--package {package} --lib"
     return Check(f"cargo test --release {selection} --no-run", f"cargo test --release {selection} {test_name}")
 
 
-def parse_defect(path: Path, selects_scenarios: bool) -> Defect:
+def parse_defect(path: Path) -> Defect:
     header = path.read_text().partition("diff --git ")[0]
-    pairs = re.findall(r"^(Test|Simulate|Scenario): (.+)\nExpect: (.+)$", header, re.MULTILINE)
-    if all(kind == "Scenario" for kind, _, _ in pairs) or len(pairs) != header.count("\nExpect: "):
+    pairs = re.findall(r"^(Test|Simulate): (.+)\nExpect: (.+)$", header, re.MULTILINE)
+    if not pairs or len(pairs) != header.count("\nExpect: "):
         raise DefectError(f"{path} needs a Test or Simulate line, and one Expect line after each check")
     expected_patterns = {
-        build_check(kind, arguments): re.compile(pattern, re.MULTILINE)
-        for kind, arguments, pattern in pairs
-        if (kind == "Scenario") == selects_scenarios
+        build_check(kind, arguments): re.compile(pattern, re.MULTILINE) for kind, arguments, pattern in pairs
     }
     return Defect(path.resolve(), expected_patterns)
 
 
-def require_patches_apply(defects: list[Defect]) -> None:
+def require_patches_apply(paths: list[Path]) -> None:
     stale_names = [
-        defect.path.name
-        for defect in defects
-        if subprocess.run(["git", "apply", "--check", defect.path], cwd=REPOSITORY, check=False).returncode != 0
+        path.name
+        for path in paths
+        if subprocess.run(["git", "apply", "--check", path], cwd=REPOSITORY, check=False).returncode != 0
     ]
     if stale_names:
         raise DefectError(f"these patches do not apply: {', '.join(stale_names)}")
@@ -106,7 +103,7 @@ def copy_artifact(source: str, destination: str) -> None:
 
 
 def run_command(command: str, tree: Path) -> subprocess.CompletedProcess[str]:
-    # A failed scenario keeps its network's files in TMPDIR.
+    # A failed test keeps its network's files in TMPDIR.
     with tempfile.TemporaryDirectory() as temporary_directory:
         environment = os.environ | {
             "CARGO_TARGET_DIR": str(tree / "target"),
@@ -199,7 +196,6 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("patches", nargs="*", type=Path, help="default: every patch in testing/defects")
     parser.add_argument("--apply-only", action="store_true", help="only check that each patch applies")
-    parser.add_argument("--scenarios", action="store_true", help="run the Scenario checks, with an optimized build")
     parser.add_argument(
         "--jobs",
         type=int,
@@ -217,19 +213,18 @@ def parse_arguments() -> argparse.Namespace:
 
 def main() -> int:
     arguments = parse_arguments()
-    if not arguments.scenarios:
-        # Compilation takes most of the time.
-        os.environ.update(
-            CARGO_PROFILE_RELEASE_OPT_LEVEL="1",
-            CARGO_PROFILE_RELEASE_INCREMENTAL="true",
-            CARGO_PROFILE_RELEASE_LTO="off",
-        )
+    # Compilation takes most of the time.
+    os.environ.update(
+        CARGO_PROFILE_RELEASE_OPT_LEVEL="1",
+        CARGO_PROFILE_RELEASE_INCREMENTAL="true",
+        CARGO_PROFILE_RELEASE_LTO="off",
+    )
     try:
         paths = arguments.patches or sorted((REPOSITORY / "testing/defects").glob("*.patch"))
-        defects = [parse_defect(path, arguments.scenarios) for path in paths]
-        require_patches_apply(defects)
+        defects = [parse_defect(path) for path in paths]
+        require_patches_apply([FAULTY_NODE_PATCH, *(defect.path for defect in defects)])
         if arguments.apply_only:
-            print(f"all {len(defects)} patches apply")
+            print(f"all {len(defects)} patches and {FAULTY_NODE_PATCH.name} apply")
             return 0
         selected = [defect for defect in defects if defect.expected_patterns]
         if not selected:

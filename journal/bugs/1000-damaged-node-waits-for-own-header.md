@@ -22,4 +22,4 @@ Waiting nodes exchange headers by a new request, whose answer no peer counts as 
 **Cost** (counted). One or two header requests and 32 bytes of memory for each height between the trusted header and the node's state, or the lowest peer's head.
 While it waits, a node requests a digest twice a second from each peer without the header.
 
-**Test.** `testing/regressions/test_bug_1000_*`. The single and aged cases can pass without the fix, since their set-up does not always leave the peers lower.
+**Test.** `testing/system/storage/test_damaged_node_with_lower_peers.py`. The single and aged cases can pass without the fix, since their set-up does not always leave the peers lower.

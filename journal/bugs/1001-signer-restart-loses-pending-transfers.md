@@ -13,3 +13,5 @@ A model tester found it, as a remaining case of bug 975.
 **Cost** (counted). If the node has restarted or failed too, the next one waits until 2 s after the signer's start. One small write without a sync for each admitted node.
 
 **Test.** `testing/regressions/test_bug_1001_*`. It failed without the fix.
+
+**Since rule version 4** the process tests are `test_each_graceful_signer_restart_*` in `testing/system/failover`.

@@ -8,6 +8,6 @@ A model tester found it. 86fec90e caused it, and reopened bug 939.
 
 **Fix.** The first status decides it only if it is a validator's.
 
-**Test.** The existing `test_bug_939_rejoin_waits_for_a_replaced_key[validator]` failed without the fix.
+**Test.** The existing `test_rejoin_waits_for_a_replaced_key[validator]` failed without the fix.
 
 **Cost.** None (counted).

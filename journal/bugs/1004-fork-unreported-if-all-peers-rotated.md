@@ -19,4 +19,4 @@ The rotated peers continue, as F3 requires: to them, former keys have signed the
 
 **Cost** (counted). The ledger opens once more at such a fork.
 
-**Test.** `test_bug_1004_*` in `testing/regressions/test_bug_985_fork_with_different_memberships.py`.
+**Test.** `test_bug_1004_*` in `testing/system/recovery/test_fork_with_different_memberships.py`.

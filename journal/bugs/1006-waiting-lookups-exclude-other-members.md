@@ -12,7 +12,7 @@ as in `max_response_bytes`, which holds the largest submission.
 **Options.** The first change alone leaves the limit open to unfinished bodies. The second alone keeps padding in memory.
 A guarantee of 512 KiB, as for responses, would still refuse full batches. None of these was measured.
 
-**Test.** `test_bug_1006_*` in `crates/api/src/member.rs` and `crates/api/tests/api/limits.rs`. All three failed without the fix.
+**Test.** `test_bug_1006_*` in `crates/node/api/src/member.rs` and `crates/node/api/tests/api/limits.rs`. All three failed without the fix.
 With it, the tester's script had no refusal in three runs.
 
 **Cost** (calculated). Each member can hold 5.4 MiB more, which `qledger_api_limit_usage` does not show.

@@ -18,4 +18,4 @@ The move also cleared the archive catalog, left a directory that failed `qledger
 
 **Cost.** Bug 961 is open again.
 
-**Test.** `testing/regressions/test_bug_1007_1008_*`. It omits the 25 hours, and checks the stored blocks before the partition ends, so that backfill cannot hide their removal. It failed without the revert.
+**Test.** `testing/system/sync/test_history_retention_in_partition.py`. It omits the 25 hours, and checks the stored blocks before the partition ends, so that backfill cannot hide their removal. It failed without the revert.

@@ -8,4 +8,4 @@ A model tester found it in the attempted fix of [bug 961](961-failback-after-rot
 
 **Fix.** 2fc3b82c is reverted, so no move exists. [Bug 1007](1007-short-partition-moves-true-history.md) has the options and the cost.
 
-**Test.** `testing/regressions/test_bug_1007_1008_*` checks that the blocks are not removed. It does not inject the crash.
+**Test.** `testing/system/sync/test_history_retention_in_partition.py` checks that the blocks are not removed. It does not inject the crash.

@@ -24,6 +24,6 @@ Once a third of the stake has done so, the others time out (C13). The proofs of 
 | Extend only while a cross-check can still attest the result | A node does not know the state of other validators' cross-checks, so bug 802 could return |
 
 **Test.** `testing/regressions/test_bug_1011_*.py`. The case `collusion` measured 13.16 s without the fix and 2.92 s with it, in one run each on a loaded machine.
-`test_bug_1011_*` in `crates/consensus/src/tests.rs` checks the deadline. 4,000 new simulator seeds, from 731,100,000, passed.
+`test_bug_1011_*` in `crates/protocol/consensus/src/tests.rs` checks the deadline. 4,000 new simulator seeds, from 731,100,000, passed.
 
 **Cost** (not measured). One lookup of the block's status in each step between a prevote and its precommit.

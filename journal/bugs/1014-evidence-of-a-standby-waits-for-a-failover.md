@@ -1,5 +1,7 @@
 # Bug 1014: the evidence of a standby waits for a failover
 
+**Resolved by the [spare](../spare-as-observer.md).** A demoted node is an observer that sends its evidence and stored proposals, and validators acknowledge them (G15). The rest describes the standby of c2c08686.
+
 A model tester found it in the review of [bug 988](988-simulator-expects-evidence-from-offline-standby.md). It was shown only in the simulator.
 
 **How it shows.** The only honest witness of a double proposal loses the signer before its evidence reaches a peer. All honest nodes then run on a working network,

@@ -1,4 +1,6 @@
-# Bug 1015 (open): a validator that was stopped during a rotation resubmits the executed lane
+# Bug 1015: a validator that was stopped during a rotation resubmits the executed lane
+
+**Fixed in version 4.** [A rotation keeps the lane](../rotation-keeps-lane.md), so nothing is copied. The test is `test_returning_holder_resubmits_nothing` in `testing/system/governance`. The rest of this file describes c2c08686.
 
 A model tester found it while testing 08da145e, the reverted fix of [bug 998](998-rotation-duplicates-expire-backlog.md). It also occurs without that commit. 04284e4 was not run.
 

@@ -1,5 +1,7 @@
 # Bug 1016: a closed signer connection loses pending transfers if a standby waits
 
+**Resolved by the [spare](../spare-as-observer.md).** A demoted node keeps its intake and forwards it as an observer, without a deadline (G15). The rest describes the standby of c2c08686.
+
 A model tester found it, as a remaining case of bug 1001. It also occurs without that fix. 04284e4 was not run.
 
 **How it shows** (measured). At about 250 transfers/s, a proxy closes the voting node's signer connections, and accepts new ones at once.
@@ -28,9 +30,11 @@ While no lane takes them, a node whose key fails copies up to 32 batches every 0
 **Cost** (counted). If the former node is still running, the peers admit the standby after the handover: 10 ms later without unsent transfers, and at most 3.5 s.
 
 **Tests.** `testing/regressions/test_bug_1016_*`. Both failed without the fix. The second gives the standby the signer before the node notices, and lost 44 of 100 transfers (measured, one run).
-`test_bug_1016_*` in `crates/replica/tests/protocol/forwarding.rs` failed with one batch per failure.
+`test_bug_1016_*` in `crates/protocol/replica/tests/protocol/forwarding.rs` failed with one batch per failure.
 
 ## Open
 
 Transfers that the peers do not take within 3 s stay in the former node's memory, and it logs a warning. A longer handover would keep the peers from admitting the standby (N3).
 An expected-failure test shows this with a low `lane_bytes_per_second`.
+
+**Since rule version 4** the process tests are `test_transfers_settle_within_10_s_*` and `test_node_that_is_cut_off_*` in `testing/system/failover`.

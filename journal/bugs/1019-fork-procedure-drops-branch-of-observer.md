@@ -14,6 +14,6 @@ A model tester found it.
 
 The fix of [bug 1030](1030-validators-extend-prefix-of-kept-branch.md) has since extended this rule to every prefix, and removed the exception for a permit.
 
-**Test.** `test_bug_1019_validators_follow_the_kept_branch` fails without the fix. The tests of bugs 418 (in `crates/replica`), 964, 995 and 1009 build a branch from the genesis, and now set `resolved_fork_height` after the first blocks.
+**Test.** `test_bug_1019_validators_follow_the_kept_branch` fails without the fix. The tests of bugs 418 (in `crates/protocol/replica`), 964, 995 and 1009 build a branch from the genesis, and now set `resolved_fork_height` after the first blocks.
 
 **Cost** (not measured). In this case the network halts until the operators set `trusted_header`.

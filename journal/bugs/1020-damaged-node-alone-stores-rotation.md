@@ -9,4 +9,4 @@ It stayed at height 0, and its peers one block below the rotation. With its chec
 
 **Fix and cost.** Those of [bug 1000](1000-damaged-node-waits-for-own-header.md). A state that hashes link to a stored header also needs no confirmation of the stored history.
 
-**Test.** `testing/regressions/test_bug_1020_*.py`, with a control. The set-up is repeated if a peer also stores the rotation.
+**Test.** `testing/system/storage/test_damaged_node_with_only_copy_of_rotation.py`, with a control. The set-up is repeated if a peer also stores the rotation.

@@ -9,4 +9,4 @@ After all had restarted, finality did not resume in 50 s. Without `trusted_heade
 
 **Fix and cost.** Those of [bug 1000](1000-damaged-node-waits-for-own-header.md).
 
-**Test.** `testing/regressions/test_bug_1021_*.py`, with a control.
+**Test.** `testing/system/storage/test_repair_from_lagging_peer.py`, with a control.

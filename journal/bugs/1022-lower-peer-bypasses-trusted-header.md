@@ -11,5 +11,5 @@ The observer connected, and a partition interrupted its state sync. The validato
 
 **Cost.** The halts of bug 1000, and that of bug 931 with different trusted headers, were open again until the second fix of [bug 1000](1000-damaged-node-waits-for-own-header.md).
 
-**Test.** `testing/regressions/test_bug_1022_*`. It failed in 2 of 2 runs before the revert, and passed in 2 of 2 after it (measured).
+**Test.** `testing/system/sync/test_state_source_below_trusted_header.py`. It failed in 2 of 2 runs before the revert, and passed in 2 of 2 after it (measured).
 The tester's version also asserted that the first state sync starts, which holds only with 23a96270. That assertion was removed.

@@ -21,4 +21,4 @@ An audit with listed nodes looks up the store's last height once more.
 
 **Limits.** The loss of the kept branch's last segment looks like a shorter archive. `--to-height` detects it.
 
-**Test.** `testing/regressions/test_bug_1023_*.py`: a missing segment, a missing pack and a damaged pack, each at three heights.
+**Test.** `testing/system/audit/test_audit_with_missing_segment.py`: a missing segment, a missing pack and a damaged pack, each at three heights.

@@ -10,7 +10,7 @@ If the signer's was the lower one, K21 required a lookup, which needs every list
 and the window covers it. The rule for the bound is unchanged: that header counts only if it is at least 60 s older than the creation time, and a lower
 `unused_through` of the caller still applies. If the header is unavailable, the lookup follows as before.
 
-**Test.** `testing/regressions/test_bug_1024_*`. Without the fix, the command exited with 3 and the SDK raised `UnavailableError`.
+**Test.** `testing/system/payments/test_group_with_stopped_node.py`. Without the fix, the command exited with 3 and the SDK raised `UnavailableError`.
 It also checks that a creation time of 1 ms earlier, or in the SDK a lower `unused_through`, still needs every node.
 
 **Cost** (counted, not measured). At most one more header to verify for each signing, limited to a quarter of the timeout.

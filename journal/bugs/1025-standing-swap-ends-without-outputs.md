@@ -9,6 +9,6 @@ Found by a model tester. 04284e4 has it too.
 **Fix** (SW2). During a standing swap, the old primary executes with outputs, until a certificate contradicts it.
 Not tried: to request outputs only after a shared result without them. That adds a state, and doubles the time until a slow, correct primary returns (bug 986).
 
-**Test.** `test_bug_1025_result_without_outputs_ends_no_standing_swap` failed without the fix.
+**Test.** `test_result_without_outputs_ends_no_standing_swap` failed without the fix.
 
 **Cost** (counted, not measured). In that period, each block's outputs are produced and checked twice. If a second, different result passes the check last, the commit computes its state update again.

@@ -1,5 +1,8 @@
 # Bug 1026: a correct implementation is recorded as contradicted
 
+**Fixed** by [a replacement of the mechanism](../executor-programs-and-health.md). Only a build's own result contradicts it. `testing/system/governance/test_executor_health.py` has the scenario.
+The rest of this page describes c2c08686.
+
 Found by a model tester. 04284e4 has it too. Open: a partial fix was reverted.
 
 **How it showed.** `flat` was faulty, `sharded` and `paged` restarted during the halt, and `flat` was patched. `/v1/halt` then listed `tree` as contradicted, and `swap --to tree` was refused.

@@ -3,7 +3,7 @@
 `test_scenario_passes[two-gateways]` found it, once, at a load average near 300.
 
 **How it showed.** A node that had just resumed answered 422 `expiry_too_far` at height 16, for a body with `expiry_height` 32 and `lifetime` 15.
-`max_lifetime` was 16, so the body broke no rule at that height (A6). `docs/api.md` specifies the retryable 503 `height_not_reached` for a node below `unused_through`.
+`max_lifetime` was 16, so the body broke no rule at that height (A6). `docs/reference/api.md` specifies the retryable 503 `height_not_reached` for a node below `unused_through`.
 The same bytes settled at height 19. No refusal proves that an order is unpaid (K13), but a client need not resend after this one.
 The history checker reported `response_format`, as it did for every status 422, also a correct one.
 
@@ -17,4 +17,4 @@ the expiry exceeds the limit at the height that the message names, and that heig
 
 **Limits.** For binary results the checker does not know the height of the check, and allows 64 s of blocks. It would accept this refusal there.
 
-**Tests.** `test_bug_1028_*` in `crates/api/tests/api/units.rs` and `testing/history/tests/test_doctored_histories.py`.
+**Tests.** `test_bug_1028_*` in `crates/node/api/tests/api/submission.rs` and `testing/history/tests/test_doctored_histories.py`.

@@ -12,7 +12,7 @@ If the fetch takes longer, the answer is 503 `height_not_reached`, which the lib
 **Options.** The first fix answered `history_unavailable` after the wait, so that the libraries' fallbacks still applied to batches that no peer has.
 A fetch of over 2 s then still looked like pruned history. A retry in the libraries would not serve other clients, and was not tried.
 
-**Test.** `testing/regressions/test_bug_1029_*`. Without the fix, all five reads got 410, and the cancels exited with 3.
+**Test.** `testing/system/observers/test_observer_transactions_of_new_block.py`. Without the fix, all five reads got 410, and the cancels exited with 3.
 
 The test of a slow fetch delays an observer's requests by 0.4 s, and pauses the validators once it has the block. With only the first fix, it got 410.
 

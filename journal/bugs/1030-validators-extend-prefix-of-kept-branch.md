@@ -1,5 +1,8 @@
 # Bug 1030: after the fork procedure, validators extend a prefix of the kept branch
 
+**Closed by the [restart manifest](../restart-manifest.md).** The base is signed, and `restart propose` takes the highest head that it reaches (F12). A holder that nobody reaches is a limit of the [fault model](../../docs/concepts/fault-model.md#disks-and-restarts).
+The text below describes the earlier design, whose rules F5 to F8 and tests are gone.
+
 A model tester found it on f8976d08. 04284e4 has it too.
 
 **How it shows.** The only validator with the kept branch had joined after the genesis, and crashed while the emptied validators synced. They signed a third history, and lost a confirmed payment.

@@ -3,7 +3,7 @@
 A model tester found it.
 
 **How it showed.** Two validators held the whole history, and two pruned. Each archive node's disk was replaced once the other had `qledger_payment_ids_missing` at 0,
-as `docs/storage.md` said. Both then lacked the batches of 340 blocks (228 in a second run), and `audit` failed. Balances and receipts survived.
+as `docs/operating/storage.md` said. Both then lacked the batches of 340 blocks (228 in a second run), and `audit` failed. Balances and receipts survived.
 
 **Cause.** The procedure was wrong. That metric covers only the last day's blocks. Other tasks fetch their batches, and older blocks.
 
@@ -14,4 +14,4 @@ A wider meaning of `qledger_payment_ids_missing` would fire its alert on nodes t
 
 **Cost.** A replacement waits for the whole backfill: 0.7 s and 1.6 s more for about 640 blocks (measured by the tester, one run).
 
-**Test.** `testing/regressions/test_bug_1033_*.py` takes the metric names from the manual, and fails with its former text. It has no node with an archive store.
+**Test.** `testing/system/archive/test_documented_disk_replacement.py` takes the metric names from the manual, and fails with its former text. It has no node with an archive store.

@@ -1,4 +1,6 @@
-# Bug 1034: a failover brings back the executor that `swap --program` replaced (open)
+# Bug 1034: a failover brings back the executor that `swap --program` replaced
+
+**Resolved by the [spare](../spare-as-observer.md).** `signer assign` refuses a spare whose program differs from the primary's, and `qledger_spare_ready` reports that beforehand (G16). The rest describes the standby of c2c08686.
 
 A model tester found it. It shares its cause with [bug 952](952-replaced-disk-reverts-swapped-program.md).
 

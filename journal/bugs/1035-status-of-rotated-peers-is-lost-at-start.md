@@ -10,6 +10,6 @@ A model tester found it on f8976d08. 04284e4 has it too.
 
 **Options** (by reasoning). A request to unserved keys would weaken N17. Closing their sessions would disconnect the node's only sources of blocks.
 
-**Test.** `test_bug_1035_late_replica_syncs_from_rotated_peers` fails without the fix.
+**Test.** `test_late_replica_syncs_from_rotated_peers` fails without the fix.
 
 **Cost** (counted). One map entry per connected peer, and one insertion per `Status`.

@@ -15,4 +15,4 @@ The alert counts a standby's value as 0, so a real halt's last sample does not o
 
 **Cost** (counted). After a stall, a node reports a real halt 5 s later. After a failover in a halt, the alert moves to the other node once that one has connected.
 
-**Tests.** `testing/regressions/test_bug_1036_*.py` has one for the rule and one for the node. Both failed without the fix. `deploy/alerts-test.yml` has a failover in a halt.
+**Tests.** `testing/system/monitoring/test_halt_alert_after_pause.py` has one for the rule and one for the node. Both failed without the fix. `deploy/alerts-test.yml` has a failover in a halt.

@@ -8,4 +8,4 @@ A model tester found it in the fix of [bug 1023](1023-audit-passes-below-missing
 
 **Fix, options and cost.** Those of [bug 1039](1039-audit-passes-abandoned-branch-with-pruned-nodes.md). The audit fails with the error of that read, before it uses the client state.
 
-**Test.** `test_bug_1038_header_timeout_records_no_conflict`, for the first, a middle and the last header of the search.
+**Test.** `test_header_timeout_records_no_conflict`, for the first, a middle and the last header of the search.

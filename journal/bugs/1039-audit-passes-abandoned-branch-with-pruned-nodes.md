@@ -17,11 +17,11 @@ Tracing the anchor's ancestors before every audit would read each pack twice, an
 **Cost** (counted). An audit of pruned heights reads the later blocks serially, up to twice the distance to the first height that the nodes serve.
 Without a link, it lists every segment below `--from-height`, in parallel, and reads those with several packs for one height. Offline, an audit of two branches needs a trusted header above the fork.
 
-**Test.** `testing/regressions/test_bug_1039_*.py`.
+**Test.** `testing/system/audit/test_audit_branch_selection_without_headers.py` and `testing/system/audit/test_audit_contradicted_by_nodes.py`.
 
 **A wider case**, found by another model tester. A source with only the abandoned branch passed `--to-height=250`, although the listed node served other blocks at its later heights.
 The search for the anchor now records such a height, and an audit without a link then fails. That also refuses a range below the fork, unless a trusted header proves it.
-The test is `test_bug_1039_pruned_range_below_a_contradicted_block_fails`.
+The test is `test_pruned_range_below_a_contradicted_block_fails`.
 
 ## The last case
 
@@ -38,5 +38,5 @@ Refusing a trusted header that the nodes have pruned would leave no way to audit
 **Cost** (counted). An intact source that ends below the nodes' retention, or has a gap below it, now needs a trusted header of its last audited height or a node with that history.
 That narrows the fix of [bug 1097](1097-later-gap-fails-audit-of-intact-range.md). With a trusted header and pruned nodes, the later blocks are read twice.
 
-**Test.** `test_bug_1039_store_with_only_the_abandoned_branch_does_not_pass`. Three tests expected a pass on certificates: those of bugs 1039 (`--to-height=5`) and 1097 now expect the refusal,
+**Test.** `test_store_with_only_the_abandoned_branch_does_not_pass`. Three tests expected a pass on certificates: those of bugs 1039 (`--to-height=5`) and 1097 now expect the refusal,
 and a pass with a trusted header. That of bug 1046 lists the nodes with the history. `verify` has the same case, which is [bug 1141](1141-verify-passes-pruned-abandoned-receipt.md).

@@ -7,6 +7,6 @@ A model tester found it on 04284e4. Stored bytes of a paid order settled through
 **Fix.** From rule version 2 on, a node refuses every new body of version 1 with a nonzero reference. A resend still gets its result.
 Requiring a complete lookup instead would have left the lagging node and the backlog.
 
-**Test.** `test_bug_104_and_105_*` in `crates/api/tests/api/units.rs`. With the fix reverted, the node answered `pending`.
+**Test.** `test_bug_104_and_105_*` in `crates/node/api/tests/api/units.rs`. With the fix reverted, the node answered `pending`.
 
 **Cost.** Programs that sign such bodies must sign unique ones. `bench`, the chaos load and the history recorder now do.

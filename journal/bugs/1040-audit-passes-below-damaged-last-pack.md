@@ -12,4 +12,4 @@ A deleted last pack still looks like one that is not uploaded yet, as in a store
 
 **Cost** (counted). One more listing of each skipped segment, and one more read of its packs if it has several. A damaged pack of the abandoned branch there fails the audit too.
 
-**Test.** `test_bug_1040_*` in `testing/regressions` (extended) failed without the fix.
+**Test.** `testing/system/audit/test_audit_of_damaged_branch.py` (extended) failed without the fix.

@@ -15,4 +15,4 @@ A child with another parent also counts as a second history, so one missing pack
 
 **Cost** (counted). One more segment is listed and read at the anchor.
 
-**Test.** `test_bug_1041_*` in `testing/regressions` (extended) failed without the fix. It does not cover the shorter branch.
+**Test.** `testing/system/audit/test_audit_of_damaged_branch.py` (extended) failed without the fix. It does not cover the shorter branch.

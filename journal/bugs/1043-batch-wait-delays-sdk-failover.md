@@ -9,6 +9,6 @@ although the listed validator had the transactions (M81). With the default of 30
 
 **Fix.** In both clients, a download goes to a second node after at most a third of the timeout (K10). Hedging in backfill would not cover other causes of a stalled download.
 
-**Tests.** `test_bug_1043_batch_wait_of_one_node_fails_no_sdk_call` failed in 5 of 5 runs without the fix. `client_failover.rs` has the Rust case.
+**Tests.** `test_batch_wait_of_one_node_fails_no_sdk_call` failed in 5 of 5 runs without the fix. `client_failover.rs` has the Rust case.
 
 **Cost** (counted). With a timeout below 9 s, a stalled download gets its second copy earlier.

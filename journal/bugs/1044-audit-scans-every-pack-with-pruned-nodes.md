@@ -11,4 +11,4 @@ Runs that were killed after 5 s wrote no progress file. Extrapolated to a year o
 
 **Cost** (counted). No request for a segment with one pack.
 
-**Test.** `test_bug_1044_pruned_nodes_cause_no_scan_of_all_packs` (extended). Without the fix, the audit opened a pack twice with a pruned node, and once with a full one.
+**Test.** `test_pruned_nodes_cause_no_scan_of_all_packs` (extended). Without the fix, the audit opened a pack twice with a pruned node, and once with a full one.

@@ -11,4 +11,4 @@ With a full node, `audit` recorded a `CONFLICT`, and `transfer` with that client
 
 **Cost** (counted). An audit of a store waits once more, for up to 10 s, if the listed nodes stay down.
 
-**Test.** `test_bug_1045_initial_outage_does_not_select_the_abandoned_branch` (extended). Both cases failed without the fix.
+**Test.** `test_initial_outage_does_not_select_the_abandoned_branch` (extended). Both cases failed without the fix.

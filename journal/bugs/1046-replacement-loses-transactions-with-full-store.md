@@ -6,7 +6,7 @@ Found by a model tester. It is a remaining case of [bug 1033](1033-replacement-c
 Their disks were replaced in turn, the second once the first node had `qledger_payment_ids_missing` at 0.
 After the store had space again, both lacked the batches of 142 blocks (127 in a second run), and `audit` failed at height 129. With a store that was never full, it passed (one run).
 
-**Cause.** Heights that are not uploaded exist only on the disks. `docs/storage.md` required `qledger_missing_blocks` and `qledger_incomplete_blocks` at 0
+**Cause.** Heights that are not uploaded exist only on the disks. `docs/operating/storage.md` required `qledger_missing_blocks` and `qledger_incomplete_blocks` at 0
 only of a node with the whole history on its disk, and did not mention uploads.
 
 A second cause kept `qledger_incomplete_blocks` at 3 or 4 while the store was full (the tester's three runs). Backfill needs a lane's previous tip, which was in an archived block.
@@ -23,4 +23,4 @@ An observer ignores the batches of its last 64 heights, because it gets every bl
 75 s later the second node still had `qledger_incomplete_blocks` at 6, and `qledger_archive_uploaded_height` at 640, far below the chain's height.
 The first node kept uploading. By reading, `import_batches` had tried that segment before its upload, and tries again only after 10 minutes.
 
-**Test.** `test_bug_1046_disk_replacement_with_a_full_store_keeps_the_history` (extended) has one case for each cause.
+**Test.** `test_disk_replacement_with_a_full_store_keeps_the_history` (extended) has one case for each cause.

@@ -1,5 +1,8 @@
 # Bug 1048: The fork procedure halts if a validator has only an old prefix
 
+**Closed by the [restart manifest](../restart-manifest.md).** A node sets aside the blocks that nothing links to the base (F9).
+The text below describes the earlier design, whose rules F5 to F8 and tests are gone.
+
 Found by a model tester. Open. It is a variant of [bug 1031](1031-pruned-observer-cannot-supply-kept-branch.md), and loses no data.
 
 **How it showed.** The fork procedure halts if only a pruned observer has the kept branch's head, and a validator has an old prefix of that branch.

@@ -13,7 +13,7 @@ extended, the request fails. The fix of [bug 1051](1051-failed-probe-lets-first-
 **Options.** A longer stall timeout in the test would hide a wrong answer. Counting from the first answer misses a pause after it. Restarting the wait at each pause never
 ends for a starved client. None of these was run.
 
-**Tests.** `test_bug_1050_*` in `crates/api/tests/api/client_former_keys.rs` and `sdk/python/tests/test_sdk_state.py`. Failures of the original test (measured):
+**Tests.** `test_bug_1050_*` in `crates/node/api/tests/api/client_former_keys.rs` and `sdk/python/tests/test_sdk_state.py`. Failures of the original test (measured):
 
 | Condition | Before | After |
 |---|---|---|

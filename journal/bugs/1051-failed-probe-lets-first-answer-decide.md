@@ -19,7 +19,7 @@ Only a node that such a wait has already found silent is not awaited again, for 
 
 **Limit.** No timeout distinguishes a dead node from a slower one. An honest node is not heard if it answers with an error, needs over 3 s more than the fastest for its header and transitions, or did within the last 60 s.
 
-**Tests.** `test_bug_1051_*` in `testing/regressions` (extended), `test_sdk_failover.py` and `client_former_keys.rs`.
+**Tests.** `testing/system/clients/test_client_errors.py` and `testing/system/light_client/test_paused_client.py` (extended), `test_sdk_failover.py` and `client_former_keys.rs`.
 
 **Cost.** With one silent node of four, the first `balance` in 60 s took 3.03, 3.02 and 3.02 s instead of 0.41, 0.41 and 0.39 s. The next took 0.11 s, against 0.11 to 0.13 s (measured alternately, on a loaded machine).
 With a timeout of 1 to 3 s, that first survey uses all of it, and a transfer settled within the further 2 s of K28.

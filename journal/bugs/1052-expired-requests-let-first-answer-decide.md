@@ -10,6 +10,6 @@ The SDK did with one honest node, a timeout of 3 s and a pause of 4 s (2 of 2), 
 **Fix.** Part of the new K4 of bug 1051. An attempt whose connection fails after it was mostly paused is repeated, and the wait starts again. The call fails if no time remains.
 Repeating after any pause was rejected by reasoning: a busy client would wait for an unreachable node until the timeout.
 
-**Tests.** `test_bug_1052_*` in `testing/regressions` (extended) and `test_sdk_failover.py`.
+**Tests.** `testing/system/light_client/test_paused_client.py` (extended) and `test_sdk_failover.py`.
 
 **Cost** (counted). One more request for each node after such a pause.

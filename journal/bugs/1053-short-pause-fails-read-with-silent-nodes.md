@@ -9,6 +9,6 @@ Found by a model tester. It is a regression from the fix of bug 1050, and less s
 **Fix.** Part of the new K4 of [bug 1051](1051-failed-probe-lets-first-answer-decide.md). If the timeout ends the wait, the request succeeds if the client has run for half of it.
 After a longer pause it still fails, because the other nodes may be honest and not silent. [Bug 1087](1087-pause-within-short-timeout-gives-false-balance.md) has since replaced this rule.
 
-**Test.** `test_bug_1053_read_with_silent_nodes_succeeds_after_a_short_pause` (extended).
+**Test.** `test_read_with_silent_nodes_succeeds_after_a_short_pause` (extended).
 
 **Cost.** No further request. Not measured.

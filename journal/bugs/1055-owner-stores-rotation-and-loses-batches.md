@@ -17,3 +17,5 @@ The successors have usually settled them by then, so the node omits each unit wh
 **Test.** `testing/regressions/test_bug_1055_*`. Both cases failed without the fix. It waits until the owner has stored the batch. Without that wait, the rotation preceded the sealing in 7 of 12 runs of a model tester.
 
 **Cost** (not measured). The replica thread looks up each transaction of those batches once.
+
+**Since rule version 4** the process tests are `test_batches_of_the_only_holder_*` in `testing/system/governance`.

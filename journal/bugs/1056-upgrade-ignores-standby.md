@@ -1,4 +1,6 @@
-# Bug 1056 (open): `upgrade` does not check a standby's executors
+# Bug 1056: `upgrade` does not check a standby's executors
+
+**Resolved by the [spare](../spare-as-observer.md).** A spare follows the upgrade and reports an outdated program at once, and `signer assign` refuses it (G16). `upgrade` itself does not wait for spares. The rest describes the standby of c2c08686.
 
 A model suspected it, and a model-written test showed it on 913b5352.
 

@@ -14,4 +14,4 @@ Two guaranteed exports would double the cost. So a member that follows a stream 
 
 **Cost** (calculated, not measured). The memory bound grows by one export, up to 208 MiB, and two stream pages for each member with a token.
 
-**Test.** `testing/regressions/test_bug_1057_*`; both cases got 503 without the fix. `test_bug_1057_*` in `crates/api/src/member.rs` checks the bound.
+**Test.** `testing/system/limits/test_stream_share_per_member.py`; both cases got 503 without the fix. `test_bug_1057_*` in `crates/node/api/src/member.rs` checks the bound.

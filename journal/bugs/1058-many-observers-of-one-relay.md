@@ -1,4 +1,4 @@
-# Bug 1058 (open): the reads of many observers of one relaying validator time out
+# Bug 1058: the reads of many observers of one relaying validator time out
 
 A model suspected it, and a model-written test showed it on 913b5352.
 
@@ -6,6 +6,6 @@ A model suspected it, and a model-written test showed it on 913b5352.
 
 **Cause** (by reading). A validator relays one query per 125 ms (L7), and a read barrier times out after 2 s. This is the limit of the fix of [bug 977](977-two-observers-of-one-relay-time-out.md).
 
-**Possible fix** (not tried). One statement for the nonces of all waiting observers, which needs a new message.
+**Fix.** The waiting barriers share one relayed query, whose nonce is the hash of their nonces (L7). Each observer gets that list once per relay. A copy with each statement would cost 320 times as much.
 
-**Test.** `testing/regressions/test_bug_1058_*` (extended), which is expected to fail.
+**Tests.** `testing/system/observers/test_many_observers_of_one_relay.py` (extended), and the replica's unit tests of that name.

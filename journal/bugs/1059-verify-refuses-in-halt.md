@@ -9,6 +9,6 @@ A model suspected it, and a model-written test showed it on 913b5352.
 
 **Fix.** The three commands share that fallback and its warning, also in the audit's search for its anchor. They trust the listed nodes as they already did with client state.
 
-**Test.** `testing/regressions/test_bug_1059_*`. Both cases failed without the fix.
+**Test.** `testing/system/audit/test_verification_in_halt.py`. Both cases failed without the fix.
 
 **Cost** (by reading). The fallback starts after the timeout of 10 s, which an audit incurs twice.

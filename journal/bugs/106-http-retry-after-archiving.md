@@ -14,8 +14,8 @@ node's part of [bug 102](102-client-retry-after-version-1.md).
 | Keep the existing index runs for a day | Their keys have 44 bits, so one new payment in 7,000 would be refused at 15,000/s (computed) |
 | **A second index with 63 bits** | Chosen. About one in 3.5 billion (computed) |
 
-**Test.** `testing/regressions/test_bug_106_*.py`. With the programs of 04284e4 the retry settled. The storage tests cover restarts, damage and deletion.
-`test_bug_102_*` in `crates/api/tests/api/units.rs` failed with the fix reverted.
+**Test.** `testing/system/payments/test_retry_after_pruning.py`. With the programs of 04284e4 the retry settled. The storage tests cover restarts, damage and deletion.
+`test_bug_102_*` in `crates/node/api/tests/api/units.rs` failed with the fix reverted.
 
 **Cost.** Up to 14 bytes for each payment of the day, or 18 GB at 15,000/s (computed). Pruning reads each block once more (not timed). If no peer has the day's
 blocks, a node that lacks their ids refuses new payments for up to a day.

@@ -41,3 +41,7 @@ Unless the genesis has rule version 3, the lookup for earlier releases has up to
 An earlier release sends no id marker, and the ledger has only the hash of its id. So only its journal reveals its batch under a form that no lookup covers, such as one with a zero-width space.
 Such characters can be inserted anywhere, so no list of lookups is complete. `test_bug_1063_earlier_batch_with_a_zero_width_space_is_not_paid_again` is expected to fail.
 An earlier release also reads only the marker of its own id, so an id marker stops it only under the folded form.
+
+## Closed by rule version 4
+
+Row ids and batch records replaced the mechanism, and consensus skips every body of an earlier client. See [payment-files.md](../payment-files.md#row-ids-and-batch-records).

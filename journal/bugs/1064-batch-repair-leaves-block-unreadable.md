@@ -22,6 +22,6 @@ The last rule replaces the sampling. It also finds the blocks that an earlier re
 
 [Bug 1142](1142-damage-found-at-start-is-not-repaired.md) covers damage that the start or a commit finds.
 
-**Tests.** `test_bug_1064_*` in `crates/storage/tests`. Both failed without the fix.
+**Tests.** `test_bug_1064_*` in `crates/storage/storage/tests`. Both failed without the fix.
 
 **Cost** (not measured). The scrub decodes every backfilled block instead of one in 16, and no longer any block with its original manifest.

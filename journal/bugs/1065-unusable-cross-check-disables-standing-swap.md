@@ -16,4 +16,4 @@ Not counting any failed cross-check would add an executor at each crash.
 
 **Cost** (by reading, not measured). Once the program works, the node runs one more cross-check than it needs, until its restart.
 
-**Test.** `testing/regressions/test_bug_1065_*`. Without the fix, its transfer had no result.
+**Test.** `testing/system/executors/test_standing_swap_with_unusable_cross_check.py`. Without the fix, its transfer had no result.

@@ -12,6 +12,6 @@ The manual also names `ReadWritePaths=`. systemd itself was not run.
 
 **Options** (by reading). Changing the process's umask would expose the files that other threads create. A default ACL depends on the file system.
 
-**Test.** `testing/regressions/test_bug_1066_*` (extended, needs root) covers the first case, and failed without the fix.
+**Test.** `testing/system/archive/test_store_group_permissions.py` (extended, needs root) covers the first case, and failed without the fix.
 
 **Cost** (counted). One `stat` for each object, and in a shared store one short thread for each object that needs a new directory.

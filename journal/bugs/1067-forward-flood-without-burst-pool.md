@@ -1,6 +1,6 @@
 # Bug 1067: on a chain without a burst pool, one validator's forwards delay every lane
 
-A model tester found it on 913b5352.
+**Gone in version 4,** with [bug 1113](1113-forward-flood-during-halt-without-pool.md): the rule below was deleted. A model tester found it on 913b5352.
 
 **How it showed** (measured, 2 of 2 runs). With a genesis of d329190 and no `upgrade --consensus`, the flood of bug 710 left transfers without a result for 40 s.
 Without the forwards, the slowest took 2.6 s.
@@ -21,9 +21,9 @@ Every idle lane can accept one full forward before it sees the others', and in t
 
 **Cost** (not measured). While such a chain has that backlog, and in the first seconds of a halt, senders seal refused forwards in their own lanes, as with an empty pool.
 
-**Test.** `test_bug_1067_*` in `crates/mempool/tests/rate_quota.rs`. The case without a pool of `test_bug_710_*` there had asserted the faulty result.
+## Replaced by rule version 4
 
-## Open
+That fix left one case: forwards that reached all idle lanes at once were all accepted, and the transfers behind them needed 5 blocks instead of 3 (simulated).
+Rule version 4 implies the burst pool, and a node admits nothing under an earlier version. So the rule above was deleted, with both of its tests.
 
-Forwards that reach all idle lanes at once are all accepted. In `test_bug_1067_simultaneous_forwards_*`, an expected failure,
-the transfers behind them need 5 blocks, against 3 after consecutive forwards (simulated with the lanes alone).
+**Test.** `test_bug_1067_*` in `crates/safety/registry/tests/rules.rs`. `test_bug_710_*` covers the flood with a pool.

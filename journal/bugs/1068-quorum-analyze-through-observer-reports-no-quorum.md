@@ -8,6 +8,6 @@ A model tester found it. 04284e4 has it too.
 
 **Fix.** Like `swap`, it prefers a node that knows which validators vote. Without one, the live stake is unknown, and so is the margin outside a halt. That covers isolated, syncing and stalled nodes too.
 
-**Test.** `testing/regressions/test_bug_1068_*`, seen failing.
+**Test.** `testing/system/governance/test_quorum_analysis_through_observer.py`, seen failing.
 
 **Cost** (counted). If the first node cannot tell, one request for each listed node, and up to 5 s.

@@ -1,4 +1,7 @@
-# Bug 1069 (open): a restored backup brings back a reverted program
+# Bug 1069: a restored backup brings back a reverted program
+
+**Fixed** by [a replacement of the mechanism](../executor-programs-and-health.md). Only the configuration names programs. `testing/system/governance/test_executor_programs.py` has the scenario.
+The rest of this page describes c2c08686.
 
 A model tester found it on 913b5352 and 04284e4.
 

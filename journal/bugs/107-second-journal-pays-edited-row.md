@@ -68,3 +68,7 @@ Any account's row with the same batch id and no marker of another file now stops
 
 For a batch that began after the upgrade, with a delay of 40 ms per request, an edit took 23, 33 and 48 s at ages of 1,036, 1,547 and 2,290 mostly empty blocks.
 With the second fix it took 1.8, 2.8 and 3.5 s (measured alternately, on a loaded machine). A listed node must have those blocks. A genesis of rule version 3 has no such cost.
+
+## Closed by rule version 4
+
+Row ids and batch records replaced the mechanism, and consensus skips every body of an earlier client. See [payment-files.md](../payment-files.md#row-ids-and-batch-records).

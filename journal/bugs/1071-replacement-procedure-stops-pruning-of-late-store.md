@@ -11,6 +11,6 @@ An upload that succeeds continues during the delay after any other job's error.
 
 **Options** (by reading). Pruning despite `archive = true` would end the wait for a peer that returns with the first blocks.
 
-**Test.** `test_bug_1071_*` in `crates/archive/tests` covers the upload. It failed without the fix.
+**Test.** `test_bug_1071_*` in `crates/storage/archive/tests` covers the upload. It failed without the fix.
 
 **Cost** (not measured). During that delay, the recovery of volumes continues only once the upload has caught up.

@@ -12,6 +12,6 @@ irreversibly, which released a hold and rejected a valid transfer. With both clo
 **Options** (not built). The tester suggested waiving the clock only for an older block. That keeps the second case above, in which no deadline or hold expires.
 A waiver of a few minutes would break the limit of 0.25 s by those minutes.
 
-**Tests.** `test_bug_1072_*` in `testing/regressions`, both seen failing, and in `testing/simulator/tests/scripted_faults.rs`.
+**Tests.** `testing/system/consensus/test_chain_time_with_wrong_clocks.py`, both seen failing, and in `testing/simulator/tests/scripted_faults.rs`.
 
 **Cost.** Bug 898, a halt, is open again. Speed was not measured.

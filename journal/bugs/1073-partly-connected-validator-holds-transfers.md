@@ -11,7 +11,7 @@ Further disconnections do not restart it until the node has reached a third of t
 
 **Options** (not built). Reporting the node as not ready would leave its accepted transfers pending. Comparing the block's time with the disconnection's would depend on the clock.
 
-**Tests.** `test_bug_1073_*` in `testing/regressions`, seen failing, and in `crates/replica/tests/protocol/forwarding.rs`.
+**Tests.** `testing/system/consensus/test_partly_connected_validator.py`, seen failing, and in `crates/protocol/replica/tests/protocol/forwarding.rs`.
 
 **Cost** (not measured). Such a node's first transfers wait for two blocks and its return. If its remaining peers are isolated too, and it was two blocks behind them or they
 lose their links later, it seals its intake at once, which can slow the blocks after its reconnection.

@@ -12,6 +12,6 @@ The node stays ready, because it still votes.
 **Options** (not built). The tester suggested a comparison with the cross-checks, but a node may run none. So the report also appears if blocks are too large for every implementation,
 and it advises a swap only if another is faster. The extension of C15 is unchanged, so the first blocks still take several rounds.
 
-**Tests.** `testing/regressions/test_bug_1074_*`, seen failing, and `deploy/alerts-test.yml`.
+**Tests.** `testing/system/executors/test_slow_executor_reporting.py`, seen failing, and `deploy/alerts-test.yml`.
 
 **Cost** (counted). One lock for each execution, status request and scrape.

@@ -1,4 +1,7 @@
-# Bug 1075 (open): a disk loss reverts a confirmed swap that running peers had received
+# Bug 1075: a disk loss reverts a confirmed swap that running peers had received
+
+**Fixed** by [a replacement of the mechanism](../executor-programs-and-health.md). A validator sends its signed declaration to its peers, which store it (SW4). `testing/system/governance/test_executor_health.py` has the scenario.
+The rest of this page describes c2c08686.
 
 A model tester found it, in a [check of the fault model](../reviews/fault-model-arguments.md).
 

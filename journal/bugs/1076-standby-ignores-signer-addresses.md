@@ -1,5 +1,7 @@
 # Bug 1076: a standby without seeds finds no peer
 
+**Resolved by the [spare](../spare-as-observer.md).** A spare has the current registry. Two promoted spares need a moved address, which is in the fault model. The rest describes the standby of c2c08686.
+
 A model tester found it, in a [check of the fault model](../reviews/fault-model-arguments.md).
 
 **How it shows** (measured). After the other three validators had moved, a standby got the signer and did not vote in 40 s. The same happens if they have all failed over to their standbys.

@@ -1,4 +1,6 @@
-# Bug 1077 (partly fixed): An archive outage stops clients with an archived trusted header
+# Bug 1077: An archive outage stops clients with an archived trusted header
+
+**Fixed** under rule version 4 by the [accumulator](../accumulator.md). A record of the trusted header needs no request, and a stored head needs only a proof, which no archive holds. A client that never verified the header still needs its block. The test is `testing/system/recovery/test_ancestry_after_pruning.py`. The rest of this file describes the earlier state.
 
 Found by a model tester. It is a remaining case of bug 521.
 
@@ -16,7 +18,7 @@ If no listed node serves or contradicts the block, both libraries accept the rec
 
 **Cost** (counted). In an outage, one more request to each listed node.
 
-**Tests.** `test_bug_1077_*` in `testing/regressions` and `test_sdk_state.py`. The case of an idle client is expected to fail.
+**Tests.** `test_bug_1077_*` in `test_sdk_state.py`. The case of an idle client is expected to fail.
 
 ## Open
 

@@ -8,6 +8,6 @@ Found by a model tester.
 
 **Fix.** It ignores a UTF-8 byte order mark and a carriage return. A file with other columns or separators is still not replaced.
 
-**Test.** `test_bug_1079_*` in `testing/regressions`.
+**Test.** `testing/system/payments/test_result_file_saved_by_spreadsheet.py`.
 
 **Cost** (counted). The check reads four more bytes.

@@ -8,6 +8,6 @@ A model tester found it on f84e0518. It is a regression of 2a480e97, the fix of 
 
 **Fix.** An observer also repeats the query while F8 lacks statements.
 
-**Test.** `test_bug_1080_*` in `crates/replica/src/recovery/tests.rs`. Between processes, the query's timer often repeats it by chance, which hides the bug.
+**Test.** `test_bug_1080_*` in `crates/protocol/replica/src/recovery/tests.rs`. Between processes, the query's timer often repeats it by chance, which hides the bug.
 
 **Cost** (counted). Two queries per second to each connected validator, until the observer has caught up.

@@ -1,5 +1,8 @@
 # Bug 1081: below `resolved_fork_height`, one replaced disk or a new standby leaves the chain halted
 
+**Closed by the [restart manifest](../restart-manifest.md).** After a restart, no setting remains, so a disk loss is an ordinary one.
+The text below describes the earlier design, whose rules F5 to F8 and tests are gone.
+
 A model tester found it on f84e0518. It is a regression of 2a480e97, the second fix of bug 963.
 
 **How it showed.** After the fork procedure, the validator with 62% lost its disk, or its new standby took over. That node stayed at `trusted_header`, although all others ran intact.

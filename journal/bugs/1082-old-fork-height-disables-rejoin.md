@@ -1,5 +1,8 @@
 # Bug 1082: long after a resolved fork, disk losses halt the chain and `node rejoin` is refused
 
+**Closed by the [restart manifest](../restart-manifest.md).** After a restart, no setting remains, so a disk loss is an ordinary one.
+The text below describes the earlier design, whose rules F5 to F8 and tests are gone.
+
 A model tester found it on f84e0518. It is a regression of 2a480e97, the fix of bug 1030. **It is open.**
 
 **How it shows.** 50 blocks above `resolved_fork_height`, one validator loses its disk while another is down, or two lose their disks. Under a third of the stake is intact, and the chain halts (5 of 5 runs). No data is lost.

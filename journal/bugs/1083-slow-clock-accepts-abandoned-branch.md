@@ -1,5 +1,7 @@
 # Bug 1083: an emptied validator with a slow clock syncs the abandoned branch
 
+**Closed by the [restart manifest](../restart-manifest.md),** with bug 963. The text below describes the earlier design, whose rules F5 to F8 and tests are gone.
+
 A model tester found it on f84e0518. It is a remaining case of bug 963.
 
 **How it showed.** A validator ran on the abandoned branch. An emptied one without `trusted_header`, whose clock was 120 s slow, synced that branch (3 of 3 runs).

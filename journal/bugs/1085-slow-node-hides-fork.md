@@ -17,6 +17,6 @@ The next survey repeats the comparison. A survey that times out no longer stores
 
 **Limits.** A height that the answering node had pruned was skipped, and the pending comparison was not stored. Bugs [1108](1108-one-pruned-node-hides-fork.md) and [1129](1129-failed-survey-hides-fork.md) fix both.
 
-**Tests.** `testing/regressions/test_bug_1085_1086_slow_node.py`.
+**Tests.** `testing/system/light_client/test_fork_detection_with_slow_node.py`.
 
 **Cost** (counted). A hedged copy needs at most one more header. A call fails if no node serves the blocks.

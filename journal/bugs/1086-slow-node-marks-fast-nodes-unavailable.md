@@ -12,11 +12,11 @@ Found by a model tester. It is a regression from the fix of bug 1051.
 
 Storing a slow answer as a silence would also shorten the surveys of later processes, and so reopen bug 1051.
 
-**Tests.** `test_bug_1086_*` in `testing/regressions` and `test_sdk_failover.py`.
+**Tests.** `test_bug_1086_*` in `testing/system/light_client/test_fork_detection_with_slow_node.py` and `test_sdk_failover.py`.
 
 **Cost.** No further request (counted). Each survey still waits up to 3 s for the slow node.
 An undated payment then needs that node's answer too. With a delay of 2.7 s it settled at a timeout of 6 s, and still failed at 4 s (measured once in each interface).
 
-## Open
+## Closed by rule version 4
 
-That failure at 4 s remains. `test_bug_1086_slow_node_fails_no_undated_payment_with_a_short_timeout` is its expected failure, for the command and the SDK.
+No payment waits for a denial any more, and one without a creation time is refused. `test_slow_node_fails_no_payment_with_a_short_timeout` has the delay and the timeout that failed.

@@ -8,6 +8,6 @@ Found by a model tester. It is a regression from the fix of bug 1053.
 
 **Fix.** They count only once it has run for the whole timeout, which pauses extend by up to 2 s. After longer pauses the request fails. Failing after any pause would reopen bug 1053.
 
-**Test.** `test_bug_1087_pause_within_a_short_timeout_gives_no_false_balance` (extended).
+**Test.** `test_pause_within_a_short_timeout_gives_no_false_balance` (extended).
 
 **Cost** (counted). A paused call can end up to 2 s later.

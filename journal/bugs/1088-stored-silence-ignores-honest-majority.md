@@ -16,6 +16,6 @@ Found by a model tester. It is a regression from the fix of bug 1051.
 
 **Limit.** If over half of the listed nodes lie, an honest node that was silent within 60 s and is still marked unavailable gets 94 ms, as in 04284e4 ([bug 1136](1136-stored-silence-of-only-honest-node.md)).
 
-**Test.** `test_bug_1088_honest_majority_is_awaited_after_an_outage` (extended).
+**Test.** `test_honest_majority_is_awaited_after_an_outage` (extended).
 
 **Cost** (counted). While most listed nodes are silent, each request to all nodes takes 3 s, as in 04284e4.

@@ -16,3 +16,7 @@
 
 Transfers of another machine or program still take 14 ms each. An expected failure shows it. Only the hash distinguishes them from rows of the batch,
 so a limit would either pay a row twice (bug 990) or refuse a valid edit permanently. Both are worse than the delay.
+
+## Closed by rule version 4
+
+Row ids and batch records replaced the mechanism, and consensus skips every body of an earlier client. See [payment-files.md](../payment-files.md#row-ids-and-batch-records).

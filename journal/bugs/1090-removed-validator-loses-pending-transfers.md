@@ -1,4 +1,6 @@
-# Bug 1090 (open): a validator that is removed during a partition never delivers its pending transfers
+# Bug 1090: a validator that is removed during a partition never delivers its pending transfers
+
+**Closed in version 4.** A validator that no other has served for 20 s refuses submissions. The loss of what it accepted earlier is inherent, and is in the fault model. The test is `test_removed_validator_stops_answering_pending` in `testing/system/governance`. The rest of this file describes c2c08686.
 
 A model tester found it, in a [check of the fault model](../reviews/fault-model-arguments.md). No promise is broken, because `pending` is none (P2), and a resend to another node settles the transfer.
 

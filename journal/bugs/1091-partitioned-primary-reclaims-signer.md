@@ -18,3 +18,5 @@ It reclaims the signer, and the chain stays halted until it is stopped.
 **Test.** `testing/regressions/test_bug_1091_*`. It failed with a7cdec08.
 
 **Cost.** The reopened case of bug 910. The unreleased heartbeat has its earlier format again.
+
+**Since rule version 4** the process tests are `test_partitioned_node_does_not_reclaim_*` in `testing/system/failover`.

@@ -1,4 +1,6 @@
-# Bug 1093 (open): a standby whose peers are no quorum after a swap keeps the signer
+# Bug 1093: a standby whose peers are no quorum after a swap keeps the signer
+
+**Resolved by the [spare](../spare-as-observer.md).** A spare follows the chain, so it judges a quorum by the current membership and swaps (G16). The rest describes the standby of c2c08686.
 
 A model tester found this case of [bug 910](910-isolated-standby-keeps-the-signer.md).
 

@@ -27,7 +27,7 @@ The first should report 0 and the second 1. Only the configuration survives the 
 
 **Cost** (not measured). A node whose store starts after the genesis, or has a permanent gap, raises `QledgerPaymentIdsMissing` until its operator sets the height. It accepts payments meanwhile.
 
-**Unexplained failure** (measured). In 1 of 2 runs of `test_bug_1096_disk_replacements_after_a_day_of_store_outage_keep_the_history`, on an overloaded machine, the gauge was still 1 300 s after the store had returned.
+**Unexplained failure** (measured). In 1 of 2 runs of `test_disk_replacements_after_a_day_of_store_outage_keep_the_history`, on an overloaded machine, the gauge was still 1 300 s after the store had returned.
 A guess, not confirmed: the other node uploaded and pruned part of the backlog before backfill had fetched it. The store's catalogs are listed only once, and AR14 retries after 10 minutes.
 
-**Tests.** `test_bug_1096_*` in `testing/regressions` (extended) and in `crates/archive/tests`.
+**Tests.** `testing/system/archive/test_disk_replacement_in_store_outage.py` and `testing/system/archive/test_history_gap_reporting.py` (extended) and in `crates/storage/archive/tests`.

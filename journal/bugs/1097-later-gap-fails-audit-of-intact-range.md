@@ -13,6 +13,6 @@ It still fails if the store has another history at the missing block.
 
 **Cost** (counted). After a gap, one more search, and one more listing of each audited segment.
 
-**Test.** `test_bug_1097_range_below_a_missing_block_passes` (extended).
+**Test.** `test_range_below_a_missing_block_passes` (extended).
 
 **Narrowed.** The rule of [bug 1039](1039-audit-passes-abandoned-branch-with-pruned-nodes.md#the-last-case) refuses such a range, unless a trusted header below the gap proves it, or the audit is offline.

@@ -13,4 +13,4 @@ If the store has two histories there, the audit also follows the parent hashes f
 
 **Cost** (counted). One more header request, or up to 10 s more if the listed nodes are down, and twice that for a store with two histories.
 
-**Test.** `test_bug_1098_trusted_header_of_the_abandoned_branch_fails` (extended).
+**Test.** `test_trusted_header_of_the_abandoned_branch_fails` (extended).

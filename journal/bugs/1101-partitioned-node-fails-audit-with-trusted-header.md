@@ -8,7 +8,7 @@ Found by a model tester. It was a regression of the fix of bug 1059.
 
 **Fix of the message.** If the block is above such a head, the barrier's error is the result.
 
-**Test.** `test_bug_1101_*` in `testing/regressions`. It asserts the message, and the pass up to the trusted header.
+**Test.** `testing/system/audit/test_audit_with_partitioned_node.py`. It asserts the message, and the pass up to the trusted header.
 
 **Cost** (by reading). The refusal can take one more timeout of 10 s.
 

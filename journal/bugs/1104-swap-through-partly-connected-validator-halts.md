@@ -13,7 +13,7 @@ While a listed node does not answer, the commands poll the others, so that they 
 
 **Options.** Preferring another node's report does not cover a single node or `--config`. Recording whether a block followed the loss of the quorum leaves the bug for one block interval after a link fails. Neither was built alone.
 
-**Test.** `testing/regressions/test_bug_1104_*`. The first test was seen failing. The second checks that a swap at the start of a halt still proceeds.
+**Test.** `testing/system/governance/test_swap_with_partial_view.py`. The first test was seen failing. The second checks that a swap at the start of a halt still proceeds.
 
 **Cost** (counted). A halt is reported two block intervals and 1.5 s after the last block. If absent validators cause it, a swap that does not restore a quorum by itself needs that report:
 `swap` retries for 4 s, which covers intervals up to 1.25 s, and then refuses. In a model tester's run with a 5 s interval, the refusal did not ask for a repetition. In that period, an unresponsive listed node delays any swap by at most 5 s.

@@ -1,4 +1,6 @@
-# Bug 1106 (open): an owner's restart directly after its key rotation adds a third copy of its backlog
+# Bug 1106: an owner's restart directly after its key rotation adds a third copy of its backlog
+
+**Fixed in version 4.** [A rotation keeps the lane](../rotation-keeps-lane.md), so nothing is copied. The test is `test_backlog_of_a_halt_settles_once_after_a_rotation` in `testing/system/governance`. The rest of this file describes c2c08686.
 
 A model tester found it. It is a regression of the fix of [bug 1055](1055-owner-stores-rotation-and-loses-batches.md), and lets [bug 998](998-rotation-duplicates-expire-backlog.md) occur with a smaller backlog.
 

@@ -16,7 +16,7 @@ They recognize the outage by its message, which 04284e4 also sends.
 | Require every listed node | One stopped node restores the bug |
 | **Require every node that answered the survey** | Chosen at first |
 
-**Tests.** `testing/regressions/test_bug_1107_1114_stored_head_comparison.py`.
+**Tests.** `testing/system/light_client/test_stored_head_comparison.py`.
 
 **Cost** (counted). In an outage, the comparison goes to every node.
 

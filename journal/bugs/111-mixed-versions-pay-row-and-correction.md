@@ -34,3 +34,7 @@ Nor can the correcting `pay` exhaust the row's generations with cancels: d329190
 What remains are the refusals of every released client, which [bug 107](107-second-journal-pays-edited-row.md#with-an-earlier-release) compares.
 
 The upgrade to rule version 3 ends the first two, because nodes then refuse every lookup of an earlier release. The first and the third are expected failures in `testing/regressions/test_bug_111_*`.
+
+## Closed by rule version 4
+
+Row ids and batch records replaced the mechanism, and consensus skips every body of an earlier client. See [payment-files.md](../payment-files.md#row-ids-and-batch-records).

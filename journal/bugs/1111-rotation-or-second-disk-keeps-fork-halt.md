@@ -1,5 +1,8 @@
 # Bug 1111: below `resolved_fork_height`, a disk loss halts the chain although all validators run
 
+**Closed by the [restart manifest](../restart-manifest.md).** After a restart, no setting remains, so a disk loss is an ordinary one.
+The text below describes the earlier design, whose rules F5 to F8 and tests are gone.
+
 A model tester found it in 5c7ee2a3, the fix of [bug 1081](1081-disk-loss-below-fork-height-halts.md). It is a regression against 04284e4, presumably of 2a480e97. **It is open.**
 
 **How it shows** (measured, 2 of 2 runs each). After one key rotation, the validator with 62% loses its disk, or has no backup in a restore of all. Or two of four equal validators lose their disks.

@@ -15,4 +15,4 @@ That replaces the condition of bug 1065, so the plan no longer depends on the pr
 **Cost** (by reading, not measured). The added cross-check runs until the node restarts. If a common cause, such as a lack of memory, makes each cross-check fail three times,
 the node starts every registered implementation, and keeps them.
 
-**Test.** The `import` case of `test_bug_1065_1112_*` in `testing/regressions`. Without the fix, its transfer had no result.
+**Test.** The `import` case of `test_bug_1065_1112_*` in `testing/system/executors/test_standing_swap_with_unusable_cross_check.py`. Without the fix, its transfer had no result.

@@ -8,6 +8,6 @@ Found by a model tester. It is a regression from the fix of bug 1085.
 
 **Fix.** `guard_conflicts` holds a lock until the file is durable, and acquires it before each `raise`. The Rust client already writes the file inside `OnceLock::get_or_init`.
 
-**Test.** `test_bug_1114_*` in `testing/regressions`.
+**Test.** `testing/system/light_client/test_stored_head_comparison.py`.
 
 **Cost** (counted). None without a conflict.

@@ -1,5 +1,7 @@
 # Bug 1116: two key rotations before an owner's restart lose its pending transfers
 
+**Fixed in version 4.** [A rotation keeps the lane](../rotation-keeps-lane.md), so nothing is copied. The test is `test_batches_of_the_only_holder_settle_after_rotations` in `testing/system/governance`. The rest of this file describes c2c08686.
+
 A model tester found it. It is a remaining case of [bug 1055](1055-owner-stores-rotation-and-loses-batches.md).
 
 **How it shows** (measured on f57c140a). A validator stops while only it holds 100 `pending` transfers. Its key is rotated twice, and it starts with the newest key.

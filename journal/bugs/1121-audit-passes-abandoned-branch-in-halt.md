@@ -11,7 +11,7 @@ The audit of the abandoned directory passed. Its only warning had an empty cause
 
 **Options.** The exception could apply only if the source contains the nodes' head. That could fix both bugs, but was not tried, because no time remained for an independent test.
 
-**Test.** `test_bug_1121_*` in `testing/regressions`.
+**Test.** `testing/system/audit/test_audit_above_halted_nodes.py`.
 
 **Cost** (not measured). That reopened bug 1101, a refusal of an intact source, until its second fix.
 

@@ -13,4 +13,4 @@ By reading, `QledgerThinQuorumMargin` therefore clears for that node when its ma
 
 **Cost** (counted). None.
 
-**Test.** `test_bug_1126_*` in `testing/regressions` and `testing/web`, and a case in `deploy/alerts-test.yml`.
+**Test.** `test_bug_1126_*` in `testing/system/governance/test_partial_view_warning.py` and `testing/web`, and a case in `deploy/alerts-test.yml`.

@@ -12,4 +12,4 @@ So no node can complete the comparison. A new client compares the lagging node's
 
 **Cost** (counted). In an outage, each survey can wait 2 s for the lagging node to refuse the parent's height.
 
-**Test.** `test_bug_1127_*` in `testing/regressions`. Proxies give the outage's answer.
+**Test.** `testing/system/light_client/test_read_with_lagging_node_in_store_outage.py`. Proxies give the outage's answer.

@@ -1,4 +1,6 @@
-# Bug 1128 (partly fixed): `quorum analyze` and `swap` directly after "In effect" use the previous membership
+# Bug 1128: `quorum analyze` and `swap` directly after "In effect" use the previous membership
+
+**Fixed.** Without a margin, `swap` reads the membership again for up to 4 s while it lacks the operator key. A barrier read was tried first, and did not help at that node. The tests are in `testing/system/governance`. The rest of this file describes c2c08686.
 
 A model tester found it. It is a remaining case of [bug 1105](1105-proposal-after-in-effect-is-stale.md), and no regression from its fix.
 

@@ -13,4 +13,4 @@ In both libraries, a concurrent call could also store the later head, and the pe
 
 **Cost** (counted). While surveys fail, each sequential call fails, as in the SDK. A head that advances by two blocks during a survey costs one synced file.
 
-**Tests.** `test_bug_1129_*` in `crates/api/tests/api/client_state.rs`.
+**Tests.** `test_bug_1129_*` in `crates/node/api/tests/api/client_state.rs`.

@@ -10,4 +10,4 @@ A model tester found it as a remaining case of bug 1074.
 
 **Options** (by reasoning). Adding `apply` too would blame the executor of a node that catches up, because one write set can cover many blocks.
 
-**Test.** `test_bug_1131_*` in `testing/regressions`. It failed without the fix.
+**Test.** `testing/system/executors/test_slow_commit_reporting.py`. It failed without the fix.

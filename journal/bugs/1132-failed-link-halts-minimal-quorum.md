@@ -1,4 +1,4 @@
-# Bug 1132 (open): one failed link halts the chain while a validator is down
+# Bug 1132: one failed link halts the chain while a validator is down
 
 A model tester saw it once, and another reproduced it. 04284e4 has it too.
 
@@ -7,6 +7,6 @@ In each of six such combinations the chain finalized at most three blocks in 40 
 
 **Cause** (by reading the specification). The quorum needs all three. Without collectors each validator sends only its own votes (C4), so neither end of the link sees a prevote quorum, and neither precommits the block.
 
-**Why it is open.** No fix was tried. A validator could relay the prevote quorum that it holds to peers that time out. Finality resumes once the link returns.
+**Fix.** A stalled validator requests the votes of those that it cannot reach from its other peers (R9 to R12). [partial-failures.md](../partial-failures.md) has the options.
 
-**Test.** `test_bug_1132_*` in `testing/regressions`, which is expected to fail with a stopped validator.
+**Tests.** `test_bug_1132_*` in `testing/system/consensus/test_minimal_quorum_with_failed_link.py` and `testing/simulator/tests/link_cuts.rs`.

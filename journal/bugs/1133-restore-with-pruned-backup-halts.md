@@ -1,4 +1,7 @@
-# Bug 1133 (open): a restore of all validators halts if the newest backup has pruned the others' heads
+# Bug 1133: a restore of all validators halts if the newest backup has pruned the others' heads
+
+**Closed by the [restart manifest](../restart-manifest.md).** A node sets aside the blocks that nothing links to the base (F9).
+The text below describes the earlier design, whose rules F5 to F8 and tests are gone.
 
 A model tester noticed it, and another reproduced it. It is the case of [bug 1048](1048-fork-workaround-misses-lagging-validator.md) in the restore procedure, and loses no data.
 

@@ -13,4 +13,4 @@ In five disconnections, 1 to 12 consecutive submissions got that code. Both code
 
 **Cost** (counted). One more read of the connection's state per request.
 
-**Test.** `test_bug_1134_*` in `testing/regressions`. It failed without the fix.
+**Test.** `testing/system/failover/test_refusal_after_signer_loss.py`. It failed without the fix.

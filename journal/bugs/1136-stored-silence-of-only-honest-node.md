@@ -1,4 +1,4 @@
-# Bug 1136 (partly fixed): after an outage of the only honest listed node, a client stays on a history of former keys
+# Bug 1136 (inherent remainder): after an outage of the only honest listed node, a client stays on a history of former keys
 
 It is the remaining case of [bug 1088](1088-stored-silence-ignores-honest-majority.md). A model tester reproduced it.
 
@@ -11,9 +11,11 @@ It then answers in 0.15 or 0.5 s, but the next read still returns the false bala
 
 **Cost** (counted). While exactly half of the listed nodes are silent, such as one of two, each survey waits 3 s, and so does each command. A node that refuses connections costs nothing.
 
-**Test.** `test_bug_1136_*` in `testing/regressions` (extended). The case with two lying nodes is expected to fail.
+**Test.** `testing/system/light_client/test_honest_node_after_outage.py` (extended).
 
-## Open
+## What remains
+
+The [accumulator](../accumulator.md) does not help: the forged history has a valid one, and the client has no header to link it to. This is now in the [fault model](../../docs/concepts/fault-model.md#what-a-client-cannot-verify).
 
 If over half of the listed nodes lie, the honest node still gets the short wait. Only waiting distinguishes it from a silent node, so a fix would let one silent node of any list delay every command by 3 s. That was not built.
 A trusted header from after the key rotation excludes the false history.

@@ -11,4 +11,4 @@ The next process reads from an intact node of the other branch, and reports no c
 
 **Cost** (counted). One synced file after such a timeout.
 
-**Test.** `test_bug_1137_*` in `testing/regressions`.
+**Test.** `testing/system/light_client/test_fork_detection_after_failed_survey.py`.

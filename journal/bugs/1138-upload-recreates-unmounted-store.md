@@ -15,4 +15,4 @@ All nodes uploaded there and pruned. After the remount, no node served those hei
 
 **Cost** (counted). One `open` and one `stat` replace a `stat` for each object.
 
-**Test.** `test_bug_1138_write_never_creates_an_absent_directory` in `crates/archive/src/store.rs`. A rename replaces the unmount.
+**Test.** `test_bug_1138_write_never_creates_an_absent_directory` in `crates/storage/archive/src/store.rs`. A rename replaces the unmount.

@@ -11,4 +11,4 @@ With the store back, the same directory voted.
 
 **Cost** (counted). Each retry reads the chain again from its top.
 
-**Test.** `testing/regressions/test_bug_1139_*` (extended).
+**Test.** `testing/system/archive/test_store_outage_at_start.py` (extended).

@@ -1,4 +1,6 @@
-# Bug 1141 (open): `verify` accepts an abandoned receipt if the listed nodes have pruned its height
+# Bug 1141: `verify` accepts an abandoned receipt if the listed nodes have pruned its height
+
+**Fixed** under rule version 4 by the [accumulator](../accumulator.md). `verify` needs a proof of inclusion under the nodes' head. The test is `testing/system/recovery/test_confirmation_of_abandoned_branch.py`. The rest of this file describes the earlier state.
 
 A model found it as the case of [bug 1039](1039-audit-passes-abandoned-branch-with-pruned-nodes.md) in `verify`.
 

@@ -18,4 +18,4 @@ A commit verifies its block's batches if the log has dropped one of them.
 
 **Limit** (by reading). The finding is not durable. If the node stops again before it has reached the block, the damage is left to a read or the scrub, like damage that no start has found.
 
-**Tests.** `test_bug_1142_*` in `testing/regressions` (extended) for the start, and in `crates/storage/tests/ledger` for the commit.
+**Tests.** `testing/system/storage/test_repair_of_damage_found_at_start.py` (extended) for the start, and in `crates/storage/storage/tests/ledger` for the commit.

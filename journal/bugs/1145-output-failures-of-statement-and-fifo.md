@@ -16,4 +16,4 @@ So an interrupted command still writes its results to a FIFO that has a reader.
 
 **Cost** (counted). One thread per output to a pipe or device.
 
-**Tests.** `test_bug_1145_*` in `testing/regressions`. They failed without the fix.
+**Tests.** `testing/system/clients/test_output_failures.py`. They failed without the fix.

@@ -10,4 +10,4 @@ A model found it by reading, during the fix of [bug 1108](1108-one-pruned-node-h
 
 **Cost** (counted). One request in the first survey after a retirement.
 
-**Tests.** `test_bug_1148_*` in `crates/api/tests/api/client_former_keys.rs` and `sdk/python/tests/test_sdk_state.py`.
+**Tests.** `test_bug_1148_*` in `crates/node/api/tests/api/client_former_keys.rs` and `sdk/python/tests/test_sdk_state.py`.

@@ -18,4 +18,4 @@ Confirming the anchor of the first search failed the test: the nodes had pruned 
 
 **Cost** (counted). Such an audit waits for several timeouts of 10 s, and follows the parent hashes from the source's end. An audit whose confirmation fails can make one more search.
 
-**Test.** `test_bug_1149_*` in `testing/regressions`. The case of an abandoned branch is in the file of bug 1140.
+**Test.** `testing/system/audit/test_verification_with_stopped_node.py`. The case of an abandoned branch is in the file of bug 1140.

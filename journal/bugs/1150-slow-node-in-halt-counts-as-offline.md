@@ -10,4 +10,4 @@ Found by a model tester, as a remaining case of [bug 1121](1121-audit-passes-aba
 
 **Cost** (counted). One more request with each such read. Before an offline confirmation, a node that accepts connections and never answers delays the status request for 10 s instead of 2 s.
 
-**Test.** `test_bug_1150_*` in `testing/regressions`.
+**Test.** `testing/system/audit/test_verification_with_slow_node_in_halt.py`.

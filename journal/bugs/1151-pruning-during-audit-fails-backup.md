@@ -10,4 +10,4 @@ Found by a model tester. It was a regression of the fix of [bug 1039](1039-audit
 
 **Cost** (counted). If no listed node answers, an audit of a data directory waits for one more timeout of 10 s.
 
-**Test.** `test_bug_1151_*` in `testing/regressions`.
+**Test.** `testing/system/audit/test_pruning_during_audit.py`.

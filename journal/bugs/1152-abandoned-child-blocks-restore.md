@@ -1,5 +1,8 @@
 # Bug 1152: a node of the abandoned branch makes emptied validators refuse the correct `trusted_header`
 
+**Closed by the [restart manifest](../restart-manifest.md).** No peer can make a validator refuse a signed base (F8).
+The text below describes the earlier design, whose rules F5 to F8 and tests are gone.
+
 A model tester found it on 8f88b4dd. It is a regression of 5b9d8aab, the second fix of bug 1030.
 
 **How it showed** (measured by the tester, 3 of 3 runs). All validators lost their disks, and one with 7% was restored. An observer kept its later blocks, against the runbook.

@@ -1,5 +1,9 @@
 # Bug 1153: validators extend an earlier `trusted_header` while the holder of the later blocks is connected
 
+**Closed by the [restart manifest](../restart-manifest.md).** `restart propose` reads each listed node itself, writes no manifest while a connected one is not listed, and names each absent observer that a node admits (F12).
+`test_no_manifest_ignores_an_observer_that_only_one_validator_lists` in `testing/system/recovery/test_restart_after_loss.py` checks that.
+The text below describes the earlier design, whose rules F5 to F8 and tests are gone.
+
 A model tester found it on 8f88b4dd, as two remaining cases of bug 1030. 04284e4 kept the payment in both.
 
 **How it showed** (measured by the tester, 3 of 3 runs each). The fork procedure named an earlier block than the kept head, which only an observer had. The validators extended it, and lost a settled payment.

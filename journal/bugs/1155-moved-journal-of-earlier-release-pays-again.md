@@ -24,3 +24,7 @@ If a run of this release sends nothing and an earlier release then pays the batc
 An earlier release cannot read the failed run's journal, so the user must also have deleted that one or named another.
 After a deletion, the link and the record are the same as after the failed run alone, whose retry must be paid, so neither can tell the cases apart. With another journal the link differs, which no check uses.
 `test_bug_1155_edit_is_refused_if_a_failed_run_preceded_the_earlier_release` is expected to fail.
+
+## Closed by rule version 4
+
+Row ids and batch records replaced the mechanism, and consensus skips every body of an earlier client. See [payment-files.md](../payment-files.md#row-ids-and-batch-records).

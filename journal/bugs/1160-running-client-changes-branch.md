@@ -1,4 +1,6 @@
-# Bug 1160 (partly fixed): a running client changes its branch between two surveys
+# Bug 1160: a running client changes its branch between two surveys
+
+**Fixed** under rule version 4 by the [accumulator](../accumulator.md). Every answer that replaces the head carries a proof of descent. The test is `testing/system/recovery/test_client_ancestry.py`. The rest of this file describes the earlier state.
 
 Found by a model tester.
 

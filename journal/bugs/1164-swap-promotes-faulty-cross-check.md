@@ -1,5 +1,8 @@
 # Bug 1164: a swap promotes, or waits for, a faulty cross-check
 
+**Fixed** by [a replacement of the mechanism](../executor-programs-and-health.md). A swap needs a healthy target (SW8), and an overdue import does not count as warm after a failed round (C22). `testing/system/governance/test_executor_health.py` has the scenario.
+The rest of this page describes c2c08686.
+
 A model tester saw the two cases of a standing swap. The third is the limit of [bug 1130](1130-swap-to-failing-cross-check-halts.md).
 
 **How it shows** (measured, 2 runs each, with a block interval of 200 ms on a loaded machine). In the first two cases, `flat` also computes wrong roots, so two implementations are faulty.
@@ -22,3 +25,5 @@ The tester's figures were under 10 blocks in 20 s, and 77 s.
 The count could be reset by a commit instead of a result, and a swap could require a recent result. Both could refuse a repaired program during a halt, which has no commits.
 
 **Tests.** `test_bug_1164_*` in `testing/regressions`: three expected failures, each with a control.
+
+**Since rule version 4** the process tests are `test_standing_swap_*` and `test_default_swap_avoids_*` in `testing/system/governance`.

@@ -1,5 +1,7 @@
 # Bug 1165: blocks that only a standby has halt the chain
 
+**Resolved by the [spare](../spare-as-observer.md).** A demoted node serves its blocks as an observer (G15). The rest describes the standby of c2c08686.
+
 The simulator found it with seed 410016588: "P4: the chain is halted at height 48". Its check is correct, and has no exemption.
 
 **How it shows** (simulated). The standby of a validator with 49.6% of the stake finalizes heights 47 and 48 with the second twins of three Byzantine validators, which have 30.4%.

@@ -1,5 +1,8 @@
 # Bug 1166: `swap` selects a cross-check that hangs in its import, and halts the chain
 
+**Fixed** by [a replacement of the mechanism](../executor-programs-and-health.md). Each validator announces its unhealthy cross-checks, and holds a swap until its target is healthy (SW8). `testing/system/governance/test_executor_health.py` has the scenario.
+The rest of this page describes c2c08686.
+
 A model tester found it on 4b3a910f, as a remaining case of [bug 1130](1130-swap-to-failing-cross-check-halts.md). 04284e4 has it too.
 
 **How it showed** (measured by the tester, 2 of 2 runs). At the validator with 62% of the stake, `tree` hung in each import, and `paged` was ready. `swap` without `--to` selected `tree`, and exited with 0. No five blocks followed in 25 s.
@@ -19,3 +22,5 @@ If no node of the validator is listed and answers within 2 s, or no other target
 Other nodes would need the executors' states in `SwapState`, which changes the peer protocol.
 
 **Test.** `testing/regressions/test_bug_1166_*` (extended). The case without the validator's node is an expected failure.
+
+**Since rule version 4** the process tests are `test_default_swap_avoids_*` in `testing/system/governance`.

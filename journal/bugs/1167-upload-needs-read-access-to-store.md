@@ -10,4 +10,4 @@ A model tester found it on 4b3a910f. It is a regression of the fix of bug 1138.
 
 **Cost** (counted). No additional system call.
 
-**Test.** `testing/regressions/test_bug_1167_*` (extended, needs root).
+**Test.** `testing/system/archive/test_store_without_read_access.py` (extended, needs root).

@@ -22,6 +22,6 @@ and halts, so it does not measure the link. If a chunk took over 3 s, the window
 - A window from the upload time of request bodies needs the bytes that the node has received, which socket buffers and proxies hide. A node acknowledges no body before its response.
 - One more chunk for each completion outgrows a slow link. It also ignores chunks that take over 6 s, if it counts only fast completions.
 
-**Cost.** Bug 1146 is open again.
+**Cost.** Bug 1146 was open again, until a window that only a timeout closes replaced this one.
 
-**Test.** `testing/regressions/test_bug_1168_chunk_window_stays_at_one.py`. It covers the SDK, and not the Rust library or `pay`.
+**Test.** `testing/system/clients/test_chunk_window.py`. It covers the SDK, and not the Rust library or `pay`.

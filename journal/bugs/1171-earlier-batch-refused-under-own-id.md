@@ -20,3 +20,7 @@ The unchanged file of `feb` then exits with 3, and sends no row. The id markers 
 
 No fix was attempted. Accepting that id marker for a sender with attempts is unsafe, by reasoning: this release journals orders before the markers, so the rerun of a batch that lost the race to an equivalent id would pay them.
 `test_bug_1171_settled_batch_is_reported_after_a_new_batch_of_its_unmarked_sender` is expected to fail.
+
+## Closed by rule version 4
+
+Row ids and batch records replaced the mechanism, and consensus skips every body of an earlier client. See [payment-files.md](../payment-files.md#row-ids-and-batch-records).

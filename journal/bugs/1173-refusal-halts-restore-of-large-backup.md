@@ -1,5 +1,8 @@
 # Bug 1173: an observer of the abandoned branch halts a restore whose backup has over a third of the stake
 
+**Closed by the [restart manifest](../restart-manifest.md).** No peer can make a validator refuse a signed base (F8).
+The text below describes the earlier design, whose rules F5 to F8 and tests are gone.
+
 A model tester found it on 1030e087. It is a regression of 5aa60c80, the fix of bug 1153, and widens bug 1152.
 
 **How it showed** (measured by the tester, 3 of 3 runs). All validators lost their disks, and one with 62% was restored. Every node had the backup's head as `trusted_header`.

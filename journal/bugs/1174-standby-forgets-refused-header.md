@@ -1,5 +1,8 @@
 # Bug 1174: a failover discards the refusal of an earlier `trusted_header`, and a settled payment is lost
 
+**Closed by the [restart manifest](../restart-manifest.md).** No node stores a refusal, and the signer holds the manifest (G12).
+The text below describes the earlier design, whose rules F5 to F8 and tests are gone.
+
 A model tester found it on 1030e087, as a remaining case of bug 1153. 04284e4 kept the payment.
 
 **How it showed** (measured by the tester, 3 of 3 runs). The fork procedure named an earlier block than the kept head, which only an observer had. Only one validator's primary and standby listed it.

@@ -1,4 +1,6 @@
-# Bug 1178 (partly fixed): a head that a concurrent process stores is recorded as a descendant of the trusted header
+# Bug 1178: a head that a concurrent process stores is recorded as a descendant of the trusted header
+
+**Fixed** under rule version 4 by the [accumulator](../accumulator.md). Two processes' heads are merged only with a proof. The test is `testing/system/recovery/test_client_ancestry.py`. The rest of this file describes the earlier state.
 
 Found by a model tester. It is a remaining case of [bug 1159](1159-stored-head-overrides-trusted-header.md).
 
@@ -17,4 +19,4 @@ Found by a model tester. It is a remaining case of [bug 1159](1159-stored-head-o
 ## Open
 
 The fix does not cover the opposite order. A process that started before the record was written imports the confirmed head, and replaces it with its own higher one without a comparison. The record stays valid.
-Storing every such imported head as uncompared would fix that. It was not tried: it adds a synced file to ordinary concurrent calls, as for [bug 1160](1160-running-client-changes-branch.md#open).
+Storing every such imported head as uncompared would fix that. It was not tried: it adds a synced file to ordinary concurrent calls, as for [bug 1160](1160-running-client-changes-branch.md).

@@ -11,4 +11,4 @@ It returns errors of the source, and conclusive errors of the confirmation.
 
 **Cost** (counted). One more search for each gap.
 
-**Test.** `test_bug_1179_*` in `testing/regressions`. It covers the gap, but not the damaged pack.
+**Test.** `testing/system/audit/test_audit_below_gap_with_stopped_node.py`. It covers the gap, but not the damaged pack.

@@ -1,4 +1,6 @@
-# Bug 1180 (open): the first command with a trusted header fails at a latency of 2 to 2.5 s
+# Bug 1180: the first command with a trusted header fails at a latency of 2 to 2.5 s
+
+**Fixed** under rule version 4 by the [accumulator](../accumulator.md). The check of the head's parent is gone. The test is `testing/system/recovery/test_ancestry_after_pruning.py`. The rest of this file describes the earlier state.
 
 Found by a model tester. It is a regression of the fix of [bug 1159](1159-stored-head-overrides-trusted-header.md).
 

@@ -1,6 +1,8 @@
 # Bug 1182: a lagging node delays every new process of a client with a pruned trusted header
 
-A model tester found it in b331af0d. **It is open.** It is a remaining case of bug 1176, and a regression: the clients of d050194c pass. No answer is wrong.
+**Fixed** under rule version 4 by the [accumulator](../accumulator.md). A record of the trusted header needs no request. The test is `testing/system/recovery/test_ancestry_after_pruning.py`. The rest of this file describes the earlier state.
+
+A model tester found it in b331af0d. It is a remaining case of bug 1176, and a regression: the clients of d050194c pass. No answer is wrong.
 
 **How it shows** (measured, on a loaded machine). A partitioned node still serves the trusted block, which the other nodes have pruned together with the client's stored head.
 Each command then takes 2.4 s with four listed nodes, and 6.1 s with two. With two nodes and `--timeout=2`, 9 of 9 commands after the first failed. The SDK passed, as did timeouts of 3 s or more.

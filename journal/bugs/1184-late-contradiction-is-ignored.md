@@ -1,6 +1,8 @@
 # Bug 1184: a contradiction by a node that was unreachable at first is ignored
 
-A model tester found it in fa828f25. **It is open.** It is a remaining case of bug 1181, and b331af0d has it too.
+**Fixed** under rule version 4 by the [accumulator](../accumulator.md). The client records that a node has answered, which replaces the separate status request. The test is `testing/system/recovery/test_contradiction_in_halt.py`. The rest of this file describes the earlier state.
+
+A model tester found it in fa828f25. It is a remaining case of bug 1181, and b331af0d has it too.
 
 **How it shows** (measured, 2 of 2 runs). In a halt, `verify` and `audit` get a trusted header of an abandoned branch. One listed node is stopped.
 The other is unreachable for the first second, then serves another block at that height, and stops. Both commands exit with 0.

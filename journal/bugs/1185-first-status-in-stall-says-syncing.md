@@ -1,10 +1,10 @@
 # Bug 1185: the first status request during a stalled commit says `syncing`
 
-CI found it on fa828f25, where `test_stalled_disk_raises_an_alert` failed once. **It is open.** The metrics and the alert report the stall, and no read is answered.
+CI found it on fa828f25, where `test_stalled_disk_raises_an_alert` failed once.
 
-**Cause** (by reading). The API stores the height at which the replica had caught up only when a request asks for it (`get_caught_up_height`).
-If the first request arrives while a commit is stalled, that height is above the ledger's, so the node counts as syncing.
+**Cause.** The API stored the height at which the replica had caught up only when a request asked for it.
+If the first request arrived while a commit was stalled, that height was above the ledger's, so the node counted as syncing.
 
-**Suggested fix** (not tried). Store that height when the replica catches up. Reporting `stalled` for every syncing node instead would also fail its liveness check.
+**Fix.** The replica reports that height, and the API keeps no copy.
 
-**Test.** `test_bug_1185_*` in `testing/web/test_alerts.py` stalls only the commit. It is expected to fail, and did in 3 of 3 runs. The earlier test now requests the status before the stall.
+**Test.** `test_bug_1185_*` in `testing/web/test_alerts.py` stalls only the commit. It failed in 3 of 3 runs without the fix.

@@ -7,6 +7,6 @@ Found on 04284e4 by a model tester. `transfer --resend` and `group submit` exite
 **Fix.** Expired bytes with a reference give an unknown outcome. `Expired` remains for bodies of version 1 that no other signing can
 replace.
 
-**Test.** `testing/regressions/test_bug_211_*.py`, which failed with the programs and the SDK of 04284e4.
+**Test.** `testing/system/payments/test_expiry_with_pending_retry.py`, which failed with the programs and the SDK of 04284e4.
 
 **Cost.** A program must cancel, or retry with the same reference, before it takes a new one.

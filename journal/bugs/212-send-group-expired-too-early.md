@@ -6,6 +6,6 @@ Found on 04284e4 by a model tester. The copy settled one block later.
 
 **Fix.** As in bug 211, a unique body never gives `Expired`.
 
-**Test.** `testing/regressions/test_bug_212_*.py`, which failed with the programs and the SDK of 04284e4.
+**Test.** `testing/system/payments/test_group_expiry.py`, which failed with the programs and the SDK of 04284e4.
 
 **Cost.** See bug 211.

@@ -7,6 +7,6 @@ Found on 04284e4 by a model tester. One flipped bit in a settled transfer's refe
 **Fix.** Both clients verify the signature before they cancel stored bytes, and before they report an expiry or another transaction's
 negative result.
 
-**Test.** `testing/regressions/test_bug_213_*.py`, which failed with the programs and the SDK of 04284e4.
+**Test.** `testing/system/payments/test_resend_of_damaged_file.py`, which failed with the programs and the SDK of 04284e4.
 
 **Cost.** One signature check on those paths.

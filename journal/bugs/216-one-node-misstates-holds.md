@@ -11,7 +11,7 @@ report the same sum, or only one is listed. It still has no proof: two colluding
 **Options,** compared by reasoning only. A proof needs the whole hold table, the whole statement, or a new account format. Removing the
 field would break every reader.
 
-**Test.** `testing/regressions/test_bug_216_*.py`, which failed with the programs and the SDK of 04284e4.
+**Test.** `testing/system/light_client/test_hold_proofs.py`, which failed with the programs and the SDK of 04284e4.
 
 **Cost.** A statement read while a node is down. `held` is absent if only one of several nodes answers, or if it changes between their
 heights.

@@ -6,6 +6,6 @@ Found on 04284e4 by a model tester. A 404 for a block looked like an account's p
 
 **Fix.** The SDK raises `UnavailableError` for a node's `not_found`. The Rust `get_account` reports it as an invalid response.
 
-**Test.** `testing/regressions/test_bug_217_*.py`, which failed with the programs and the SDK of 04284e4.
+**Test.** `testing/system/light_client/test_account_absence_proof.py`, which failed with the programs and the SDK of 04284e4.
 
 **Cost.** None.

@@ -6,6 +6,6 @@ Found on 04284e4 by a model tester. `rotate-key` made its own retry fail.
 
 **Fix.** If the key cannot be loaded, the commands look the reference or the group up before they fail.
 
-**Test.** `testing/regressions/test_bug_219_*.py`, which failed with the programs and the SDK of 04284e4.
+**Test.** `testing/system/payments/test_repeat_after_key_rotation.py`, which failed with the programs and the SDK of 04284e4.
 
 **Cost.** One lookup on that path.

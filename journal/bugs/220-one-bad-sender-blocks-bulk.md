@@ -7,7 +7,7 @@ Found on 04284e4 by a model tester. 100 valid payments stayed unknown in every r
 **Fix.** After such a refusal both libraries sign one bulk for each sender and kind. In Rust, a body that cannot be built or signed fails
 only its own payment or bulk.
 
-**Test.** `testing/regressions/test_bug_220_*.py`, which failed with the programs and the SDK of 04284e4.
+**Test.** `testing/system/payments/test_bulk_with_refused_sender.py`, which failed with the programs and the SDK of 04284e4.
 `crates/cli/tests/operations/exactly_once.rs` covers the Rust client.
 
 **Cost.** One more request, and more signatures, after a refusal.

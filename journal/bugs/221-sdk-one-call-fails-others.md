@@ -7,6 +7,6 @@ Found on 04284e4 by a model tester. A failing key raised in concurrent calls, an
 **Fix.** A key's exception goes to its own call. A missing body or an unverified reference makes only its own order unknown, in both
 libraries.
 
-**Test.** `testing/regressions/test_bug_221_*.py`, which failed with the programs and the SDK of 04284e4.
+**Test.** `testing/system/clients/test_sdk_call_isolation.py`, which failed with the programs and the SDK of 04284e4.
 
 **Cost.** None.

@@ -6,6 +6,6 @@ Found on 04284e4 by a model tester. One of two equal `transfer` commands exited 
 
 **Fix.** `replace_shared_file` uses a unique temporary name.
 
-**Test.** `testing/regressions/test_bug_222_*.py`, which failed with the programs and the SDK of 04284e4.
+**Test.** `testing/system/clients/test_same_order_from_two_processes.py`, which failed with the programs and the SDK of 04284e4.
 
 **Cost.** None.

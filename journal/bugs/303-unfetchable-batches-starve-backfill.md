@@ -8,4 +8,4 @@ Found in 04284e4 by a model tester. Unavailable old batches kept an observer fro
 
 **Cost.** Up to 13 concurrent backfill requests for blocks, batches and evidence, instead of 4. Speed was not measured.
 
-**Test.** `test_bug_303_*`. The one in `testing/regressions` failed on 04284e4.
+**Test.** `test_bug_303_*`. The one in `testing/system/sync/test_backfill_with_unavailable_batches.py` failed on 04284e4.

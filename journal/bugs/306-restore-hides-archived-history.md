@@ -8,4 +8,4 @@ Found in 04284e4 by a model tester. A restored node answered 410 for the history
 
 **Cost.** The store's catalogs are trusted for those heights, as the manual copy was. Segments of an unfinished volume are in no catalog, and need a peer. Speed was not measured.
 
-**Test.** `test_bug_306_*`. The one in `testing/regressions` failed on 04284e4.
+**Test.** `test_bug_306_*`. The one in `testing/system/archive/test_archive_across_restores.py` failed on 04284e4.

@@ -8,4 +8,4 @@ Found in 04284e4 by a model tester. The widest catalog of a shared store had a g
 
 **Cost.** That of bug 306. Speed was not measured.
 
-**Test.** `test_bug_307_*`. The one in `testing/regressions` failed on 04284e4.
+**Test.** `test_bug_307_*`. The one in `testing/system/archive/test_catalog_restored_from_another_node.py` failed on 04284e4.

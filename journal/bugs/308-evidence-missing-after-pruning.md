@@ -8,4 +8,4 @@ Found in 04284e4 by a model tester. A replaced node listed no evidence, with sta
 
 **Cost.** A new sync request. A peer can supply another valid proof of the same offence. Speed was not measured.
 
-**Test.** `test_bug_308_*`. The one in `testing/regressions` failed on 04284e4.
+**Test.** `test_bug_308_*`. The one in `testing/system/sync/test_evidence_after_disk_replacement.py` failed on 04284e4.

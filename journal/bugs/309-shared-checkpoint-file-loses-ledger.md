@@ -8,4 +8,4 @@ Found in 04284e4 by a model tester. Pruning nodes that each lost one checkpoint 
 
 **Cost.** Twice the checkpoint writes and space on such nodes: 180 to 320 bytes per transfer instead of 90 to 160 (extrapolated). Existing files get their copy about 10 s after the first start. Speed was not measured.
 
-**Test.** `test_bug_309_*`. The one in `testing/regressions` failed on 04284e4.
+**Test.** `test_bug_309_*`. The one in `testing/system/storage/test_loss_of_one_checkpoint_file.py` failed on 04284e4.

@@ -7,6 +7,6 @@ so the block's ids were in neither table.
 
 **Fix.** The start waits until that thread has read the blocks below the checkpoint.
 
-**Test.** `testing/regressions/test_bug_310_*.py`. With the programs of 04284e4 it got `not_received`.
+**Test.** `testing/system/storage/test_lookup_without_index.py`. With the programs of 04284e4 it got `not_received`.
 
 **Cost.** Those two steps no longer overlap. Not timed.

@@ -8,4 +8,4 @@ Found in 04284e4 by a model tester. `audit` passed an incomplete store with the 
 
 **Cost.** Progress files of earlier releases are refused. Speed was not measured.
 
-**Test.** `test_bug_312_*`. The one in `testing/regressions` failed on 04284e4.
+**Test.** `test_bug_312_*`. The one in `testing/system/audit/test_audit_progress_per_source.py` failed on 04284e4.

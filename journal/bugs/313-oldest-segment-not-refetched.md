@@ -8,4 +8,4 @@ Found in 04284e4 by a model tester. A lost oldest block segment was never fetche
 
 **Cost.** One record file, written when the start changes. A segment that was lost under 04284e4 needs `archive = true`. Speed was not measured.
 
-**Test.** `test_bug_313_*`. The one in `testing/regressions` failed on 04284e4.
+**Test.** `test_bug_313_*`. The one in `testing/system/storage/test_deleted_oldest_segment.py` failed on 04284e4.

@@ -8,4 +8,4 @@ Found in 04284e4 by a model tester. A node kept writing to a deleted batch segme
 
 **Cost.** One `stat` per append. Speed was not measured.
 
-**Test.** `test_bug_314_*`. The one in `testing/regressions` failed on 04284e4.
+**Test.** `test_bug_314_*`. The one in `testing/system/storage/test_deleted_active_segment.py` failed on 04284e4.

@@ -8,4 +8,4 @@ Found in 04284e4 by a model tester. With `archive = true`, one repaired block st
 
 **Cost.** None. Speed was not measured.
 
-**Test.** `test_bug_315_*`. The one in `testing/regressions` failed on 04284e4.
+**Test.** `test_bug_315_*`. The one in `testing/system/archive/test_upload_after_block_repair.py` failed on 04284e4.

@@ -8,4 +8,4 @@ Found in 04284e4 by a model tester. After a period with `retain_heights`, the up
 
 **Cost.** The node does not serve the dropped packs. An audit still reads them. Speed was not measured.
 
-**Test.** `test_bug_316_*`. The one in `testing/regressions` failed on 04284e4.
+**Test.** `test_bug_316_*`. The one in `testing/system/archive/test_upload_after_retention.py` failed on 04284e4.

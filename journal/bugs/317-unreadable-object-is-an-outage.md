@@ -8,4 +8,4 @@ Found in 04284e4 by a model tester. One unreadable object suspended all archive 
 
 **Cost.** Two more requests for a failed read. Speed was not measured.
 
-**Test.** `test_bug_317_*`. The one in `testing/regressions` failed on 04284e4.
+**Test.** `test_bug_317_*`. The one in `testing/system/archive/test_unreadable_store_object.py` failed on 04284e4.

@@ -8,4 +8,4 @@ Found in 04284e4 by a model tester. A bad sector in an old block segment stopped
 
 **Cost.** A bad sector under a file's last header still fails that file's reads, because truncating there during an outage would lose confirmed records. Speed was not measured.
 
-**Test.** `test_bug_318_*`. The one in `testing/regressions` failed on 04284e4.
+**Test.** `test_bug_318_*`. The one in `testing/system/storage/test_retention_with_bad_sector.py` failed on 04284e4.

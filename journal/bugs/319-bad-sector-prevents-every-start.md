@@ -8,9 +8,9 @@ Found in 04284e4 by a model tester. A bad sector in the last batch segment preve
 
 **Cost.** None. Speed was not measured.
 
-**Test.** `test_bug_319_*`. The one in `testing/regressions` failed on 04284e4.
+**Test.** `test_bug_319_*`. The one in `testing/system/storage/test_start_with_bad_sector.py` failed on 04284e4.
 
-## Open
+## The last record's header
 
-A bad sector in the header of the segment's last record still fails every start. The node cannot tell it from an outage of the volume, and truncating there could drop a batch for which it has voted.
-The finder's script showed this in one of four runs on b331af0d, whose file was twice the usual size. The case `last_header` of the test selects that sector, and is expected to fail.
+A bad sector there still failed every start, because the node cannot tell it from an outage of the volume, and truncating could drop a batch for which it has voted.
+No record is ever appended to an old batch segment, so the start now leaves that tail in place, reports the damage, and fetches the batch again. The test's case `last_header` selects that sector.

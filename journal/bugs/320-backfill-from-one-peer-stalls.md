@@ -8,4 +8,4 @@ Found in 04284e4 by a model tester. Backfill from the only peer with the history
 
 **Cost.** A gap that no peer can fill costs at most four requests a second. Speed was not measured.
 
-**Test.** `test_bug_320_*`. The one in `testing/regressions` failed on 04284e4.
+**Test.** `test_bug_320_*`. The one in `testing/system/sync/test_backfill_from_one_peer.py` failed on 04284e4.

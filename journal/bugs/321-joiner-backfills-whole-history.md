@@ -8,4 +8,4 @@ Found in 04284e4 by a model tester. A joiner with a genesis checkpoint downloade
 
 **Cost.** None. Speed was not measured.
 
-**Test.** `test_bug_321_*`. The one in `testing/regressions` failed on 04284e4.
+**Test.** `test_bug_321_*`. The one in `testing/system/sync/test_backfill_range_of_joiner.py` failed on 04284e4.

@@ -8,4 +8,4 @@ Found in 04284e4 by a model tester. A replaced node did not search its archive u
 
 **Cost.** A block that is missing between the two checkpoints lets retention prune up to it. Speed was not measured.
 
-**Test.** `test_bug_323_*`. The one in `testing/regressions` failed on 04284e4.
+**Test.** `test_bug_323_*`. The one in `testing/system/archive/test_archive_lookup_after_disk_replacement.py` failed on 04284e4.

@@ -8,4 +8,4 @@ Found in 04284e4 by a model tester. During an outage of the store, a recent cut-
 
 **Cost.** None. Speed was not measured.
 
-**Test.** `test_bug_324_*`. The one in `testing/regressions` failed on 04284e4.
+**Test.** `test_bug_324_*`. The one in `testing/system/archive/test_recent_cutoff_in_store_outage.py` failed on 04284e4.

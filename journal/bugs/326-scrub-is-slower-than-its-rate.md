@@ -8,4 +8,4 @@ Found in 04284e4 by a model tester. The scrub needed minutes for a small checkpo
 
 **Cost.** None. Speed was not measured.
 
-**Test.** `test_bug_326_*`. The one in `testing/regressions` failed on 04284e4.
+**Test.** `test_bug_326_*`. The one in `testing/system/storage/test_scrub_rate.py` failed on 04284e4.

@@ -8,6 +8,6 @@ A model tester found it on 04284e4. One faulty validator sent each peer a lane w
 
 Two options were rejected by argument. An empty cut after some rounds, or a cut that shrinks with the round number, would let a proposer that lacks the dispute certificate avoid a dispute (P4). Omitting incomplete lanes would let a proposer suppress a lane by inventing its tip.
 
-**Test.** `test_bug_402_*` in `crates/mempool/tests/cut.rs` and `testing/regressions`. The original case failed again with the programs of 04284e4.
+**Test.** `test_bug_402_*` in `crates/protocol/mempool/tests/cut.rs` and `testing/system/consensus/test_overlong_lane.py`. The original case failed again with the programs of 04284e4.
 
 **Cost.** A lane seals four batches per second in a halt, so a block takes at most 512 s of its backlog (calculated).

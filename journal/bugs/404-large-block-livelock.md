@@ -8,6 +8,6 @@ A model tester found it on 04284e4. A needed executor that took 25 µs per trans
 
 A smaller block was rejected, because a hung executor must still halt the chain (P4). A first version extended the round and prevote deadlines only, and the halt remained.
 
-**Test.** `test_bug_404_*` in `crates/consensus/src/tests.rs` and `testing/regressions`. The original case failed again with the programs of 04284e4.
+**Test.** `test_bug_404_*` in `crates/protocol/consensus/src/tests.rs` and `testing/system/consensus/test_large_block_with_slow_executor.py`. The original case failed again with the programs of 04284e4.
 
 **Cost.** A round that waits for a connected, silent validator can last 10 s plus 50 µs per transaction longer. A block may be older at its prevote by the time for which the voter held it, up to the extension.

@@ -11,3 +11,5 @@ Found by an independent model tester.
 **Test.** `test_bug_405_signer_restart_does_not_deadlock_primary_and_standby` fails on 04284e4.
 
 **Cost.** A node whose signer is down for over 4 s stops following the chain until the signer returns.
+
+**Since rule version 4** the process tests are `test_chain_resumes_after_each_restart_*` in `testing/system/failover`.

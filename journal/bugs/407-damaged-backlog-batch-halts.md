@@ -6,6 +6,6 @@ A model tester found it on 04284e4. After one flipped bit in a stored batch, a n
 
 **Fix.** A load for an execution or for a peer reports `BatchesLost`. The replica forgets the batch, fetches it again, and prevotes only after its sync (C30).
 
-**Test.** `test_bug_407_*` in `crates/replica/tests/protocol/durable_prevotes.rs` and `testing/regressions`. The network test failed with the programs of 04284e4.
+**Test.** `test_bug_407_*` in `crates/protocol/replica/tests/protocol/durable_prevotes.rs` and `testing/system/storage/test_repair_of_unfinalized_batch.py`. The network test failed with the programs of 04284e4.
 
 **Cost.** If no other copy exists, the lane's later batches wait until its owner seals again.

@@ -6,6 +6,6 @@ A model tester found it on 04284e4. Each request for that block's batches took o
 
 **Fix.** A request reads the manifest once. A response ends at 2,048 batches or after 0.1 s of reading (Y1). The client stores short responses together, because each insertion writes the whole manifest. Halving the count after a timeout was not needed once the server bounds its own work.
 
-**Test.** `test_bug_412_*` in `crates/storage/tests/ledger/batches.rs` and `testing/regressions`. Since bug 402 no correct proposer builds such a block, so the faulty validator of that test and of bug 414 proposes it.
+**Test.** `test_bug_412_*` in `crates/storage/storage/tests/ledger/batches.rs` and `testing/system/sync/test_serving_block_with_many_batches.py`. Since bug 402 no correct proposer builds such a block, so the faulty validator of that test and of bug 414 proposes it.
 
 **Cost.** One more round trip per 2,048 batches of a lane.

@@ -1,5 +1,8 @@
 # Bug 416: a rejoin convicts an honest validator
 
+**Closed by the [restart manifest](../restart-manifest.md).** A rejoined validator no longer proposes at its permitted heights. Validators that could form a quorum need a manifest instead (F10), whose incarnation makes every slot new.
+The text below describes the earlier design, whose rules F5 to F8 and tests are gone.
+
 A model tester found it on 04284e4. A validator lost its disk, rejoined with a permit, and was jailed when an absent validator returned with its earlier proposal.
 
 **Cause.** A permit ends a recovery without a bound on the rounds that the key has signed.
@@ -30,7 +33,7 @@ The second run can have passed `r`, and then has two proposals for that slot. Th
 P5 requires that pair to be recorded. An exception for a permit, or for a mark in the second proposal, is open to every Byzantine operator, because a lost disk cannot be proved.
 So P5, liveness after a rejoin, and no conviction of an honest validator cannot all hold. A delay only makes the second run less likely.
 
-**Test.** `test_bug_416_*` in `crates/registry/tests/rules.rs`, `crates/replica/tests/protocol/operator_commands.rs` and `testing/regressions`. The original case failed again with the programs of 04284e4.
+**Test.** `test_bug_416_*` in `crates/safety/registry/tests/rules.rs`, `crates/protocol/replica/tests/protocol/operator_commands.rs` and `testing/system/consensus/test_rejoin_without_conviction.py`. The original case failed again with the programs of 04284e4.
 
 **Cost.** If all validators rejoin with a permit, the first block takes one more round per validator. A double voter is jailed 64 blocks later.
 A Byzantine operator can keep its double votes off the chain with a permit. Not timed.

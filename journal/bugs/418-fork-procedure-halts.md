@@ -6,6 +6,6 @@ A model tester found it on 04284e4. After the runbook's steps, the validators of
 
 **Fix.** With `resolved_fork_height` set, the node has its signer forget those votes at the start (G12). The signer's own signatures stay covered. Deleting `signing` in the runbook was rejected: it is one more manual step on every remote signer, and discards the locks.
 
-**Test.** `test_bug_418_*` in `crates/replica/tests/protocol/restarts.rs` and `testing/regressions`.
+**Test.** `test_bug_418_*` in `crates/protocol/replica/tests/protocol/restarts.rs` and `testing/regressions`.
 
 **Cost.** The signer protocol has one more request, which only a node in this procedure sends.

@@ -6,6 +6,6 @@ A model tester found it on 04284e4. With `min_implementations` 2 and the 7% vali
 
 **Fix.** `node rejoin` also accepts a recovering signer. G9 is unchanged: it protects against a restored snapshot, which looks like a complete record.
 
-**Test.** `test_bug_419_*` in `testing/regressions`. The network test failed with the programs of 04284e4.
+**Test.** `testing/system/consensus/test_restart_with_absent_validator.py`. The network test failed with the programs of 04284e4.
 
 **Cost.** Such a restart still needs the operator.

@@ -8,6 +8,6 @@ Found by an independent model tester.
 
 **Fix.** A header list has at most 16 KiB. The connection's own task authenticates and counts each request before it starts a task, and starts none once the connection is over its limit. A member's head counts against `max_request_bytes` beyond 4 KiB.
 
-**Test.** `test_bug_501_request_with_many_header_fields_is_refused` runs in CI. The extended test in `testing/regressions` fails on 04284e4.
+**Test.** `test_bug_501_request_with_many_header_fields_is_refused` runs in CI. The extended test in `testing/system/limits/test_http2_header_memory.py` fails on 04284e4.
 
 **Cost.** A header list over 16 KiB is refused over HTTP/2. The effect on speed was not measured separately.

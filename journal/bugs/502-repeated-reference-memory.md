@@ -6,6 +6,6 @@ A model tester found it on 04284e4. One lookup of 4,096 copies of a much repeate
 
 **Fix.** Both search each distinct key once, as in [bug 101](101-hidden-payment-pays-twice.md). A payment's own repeats end at three postings.
 
-**Test.** `crates/storage/tests/lookup_memory.rs`. With the fix reverted, its lookups took 2,310 MiB (measured). The test allows 64 MiB.
+**Test.** `crates/storage/storage/tests/lookup_memory.rs`. With the fix reverted, its lookups took 2,310 MiB (measured). The test allows 64 MiB.
 
 **Cost.** That of bug 101.

@@ -8,6 +8,6 @@ Found by an independent model tester.
 
 **Fix.** Every response over 4 KiB counts until it is written, in both HTTP versions. Open requests have a limit for the node. Each member's first 512 KiB and 256 requests are outside the node's limits, so that others cannot exclude it.
 
-**Test.** `test_bug_503_unread_response_of_medium_size_is_counted` runs in CI. The extended test in `testing/regressions` fails on 04284e4.
+**Test.** `test_bug_503_unread_response_of_medium_size_is_counted` runs in CI. The extended test in `testing/system/limits/test_unread_response_memory.py` fails on 04284e4.
 
 **Cost.** A member that fills its share with unread responses gets `overloaded` for any further one over 4 KiB.

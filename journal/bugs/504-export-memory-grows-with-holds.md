@@ -8,6 +8,6 @@ Found by an independent model tester.
 
 **Fix.** The hold's release removes the entry, unless the table that was read has that hold. The Rust client uses the same builder.
 
-**Test.** The extended test in `testing/regressions` fails on 04284e4.
+**Test.** The extended test in `testing/system/limits/test_export_memory.py` fails on 04284e4.
 
 **Cost.** None measured.

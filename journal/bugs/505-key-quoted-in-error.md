@@ -8,6 +8,6 @@ Found by an independent model tester.
 
 **Fix.** A configuration error gives the line's number and not its text. The table reader omits a column name of a token's length or more. Everything on standard error, usage errors included, passes `redact_keys`.
 
-**Test.** The tests of `test_bug_505_key_quoted_in_error.py` fail on 04284e4.
+**Test.** The tests of `testing/system/deployment/test_secrets_in_error_messages.py` fail on 04284e4.
 
 **Cost.** Usage errors have no colour, and a configuration error does not show its line's text.

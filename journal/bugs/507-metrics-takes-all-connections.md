@@ -8,6 +8,6 @@ Found by an independent model tester.
 
 **Fix.** It is exempt only without a tokens file, and then protects no connection.
 
-**Test.** The test in `test_bug_507_metrics_takes_all_connections.py` fails on 04284e4.
+**Test.** The test in `testing/system/limits/test_connection_share_per_token.py` fails on 04284e4.
 
 **Cost.** None.

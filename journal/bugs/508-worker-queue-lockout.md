@@ -8,6 +8,6 @@ Found by an independent model tester.
 
 **Fix.** A member has at most four positions in a pool's queue. Its further work waits behind its own. For streams, see bug 869.
 
-**Test.** `test_bug_508_member_waits_behind_few_jobs_of_another` runs in CI. The extended test in `testing/regressions` fails on 04284e4.
+**Test.** `test_bug_508_member_waits_behind_few_jobs_of_another` runs in CI. The extended test in `testing/system/limits/test_worker_queue_fairness.py` fails on 04284e4.
 
 **Cost.** One more lock and semaphore for each job; not measured separately.

@@ -8,6 +8,6 @@ Found by an independent model tester.
 
 **Fix.** They wait like `/v1/stream`, and end without their `end` row.
 
-**Test.** The test in `test_bug_509_member_stream_never_ends.py` fails on 04284e4.
+**Test.** The test in `testing/system/limits/test_stream_on_isolated_node.py` fails on 04284e4.
 
 **Cost.** None.

@@ -8,6 +8,6 @@ Found by an independent model tester.
 
 **Fix.** A reload refuses a certificate outside its validity period. The existing retry installs a successor once it is valid. A start accepts one, so that the validator still votes.
 
-**Test.** The tests in `test_bug_510_expired_certificate_replaces_valid.py` fail on 04284e4.
+**Test.** The tests in `testing/system/deployment/test_tls_certificate_reload.py` fail on 04284e4.
 
 **Cost.** A new dependency, `x509-parser`.

@@ -12,4 +12,4 @@ A model tester found it on 04284e4.
 
 **Cost.** A copy that loses its race by over 250 ms loses its connection.
 
-**Test.** `testing/regressions/test_bug_512_*.py`, and `test_bug_512_*` in `test_sdk_connections.py`. The former needs a high call rate, and passed without the fix on a loaded machine.
+**Test.** `testing/system/clients/test_descriptors_with_paused_node.py`, and `test_bug_512_*` in `test_sdk_connections.py`. The former needs a high call rate, and passed without the fix on a loaded machine.

@@ -10,4 +10,4 @@ A model tester found it on 04284e4.
 
 **Cost.** A defect of the SDK inside an attempt appears as `UnavailableError`, with the exception's name.
 
-**Test.** `testing/regressions/test_bug_513_*.py`, and `testing/regressions/test_client_timeouts.py`. `client_timeouts.rs` sends the same bytes to the Rust client.
+**Test.** `testing/system/clients/test_negative_chunk_size.py`, and `testing/system/clients/test_client_timeouts.py`. `client_timeouts.rs` sends the same bytes to the Rust client.

@@ -10,4 +10,4 @@ A model tester found it on 04284e4.
 
 **Cost.** Each `recv` and `send` passes through Python code. With all SDK fixes of this group, a payment took 0.48, 0.47 and 0.43 ms of CPU time, against 0.45, 0.41 and 0.44 ms before. A read took 0.6, 1.3 and 1.4 ms, against 0.8, 1.6 and 1.2 ms (measured alternately, 200 threads, on a loaded machine).
 
-**Test.** `testing/regressions/test_bug_514_*.py`, and `test_bug_514_*` in `test_sdk_connections.py`.
+**Test.** `testing/system/clients/test_slow_http_header.py`, and `test_bug_514_*` in `test_sdk_connections.py`.

@@ -12,4 +12,4 @@ A model tester found it on 04284e4.
 
 **Cost.** A call after such an interrupt can take 1 s longer.
 
-**Test.** `testing/regressions/test_bug_515_*.py`. `sdk/python/tests/test_sdk_interrupts.py` raises at every call and return in turn.
+**Test.** `testing/system/clients/test_interrupted_sdk_call.py`. `sdk/python/tests/test_sdk_interrupts.py` raises at every call and return in turn.

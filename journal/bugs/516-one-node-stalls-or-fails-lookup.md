@@ -10,4 +10,4 @@ A model tester found it on 04284e4.
 
 **Cost.** A slow proof is also requested from a second node.
 
-**Test.** `testing/regressions/test_bug_516_*.py`.
+**Test.** `testing/system/clients/test_lookup_with_faulty_node.py`.

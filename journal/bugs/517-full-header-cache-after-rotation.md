@@ -10,4 +10,4 @@ A model tester found it on 04284e4.
 
 **Cost.** Up to `max_lifetime` further cached headers.
 
-**Test.** `testing/regressions/test_bug_517_*.py` (extended), and `bug_517_*` in `test_sdk_state.py` and `client_former_keys.rs`.
+**Test.** `testing/system/light_client/test_header_cache_after_rotation.py` (extended), and `bug_517_*` in `test_sdk_state.py` and `client_former_keys.rs`.

@@ -12,4 +12,4 @@ A model tester found it on 04284e4.
 
 **Cost.** Each process still downloads the chain once, with certificates: 64 round trips for 2,048 blocks.
 
-**Test.** `testing/regressions/test_bug_518_*.py` (extended), and `test_headers_are_requested_concurrently` in `test_sdk_state.py`.
+**Test.** `testing/system/light_client/test_old_receipts_after_rotation.py` (extended), and `test_headers_are_requested_concurrently` in `test_sdk_state.py`.

@@ -12,4 +12,4 @@ A model tester found it on 04284e4.
 
 **Cost.** That chain has up to 16,384 headers at 50 ms. Over a distant link it can need a longer `--timeout`.
 
-**Test.** `testing/regressions/test_bug_519_*.py` (extended), and `test_bug_519_*` in `test_sdk_state.py`.
+**Test.** `testing/system/light_client/test_recent_order_after_validator_rotation.py` (extended), and `test_bug_519_*` in `test_sdk_state.py`.

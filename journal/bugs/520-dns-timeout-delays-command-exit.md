@@ -10,6 +10,6 @@ A model tester found it on 04284e4.
 
 **Cost.** One thread start per lookup.
 
-**Test.** `testing/regressions/test_bug_520_*.py` (extended, because it needs namespaces).
+**Test.** `testing/system/clients/test_exit_with_pending_dns_lookup.py` (extended, because it needs namespaces).
 Its commands pass without the resolver, because `run_async` also omits the wait for blocking tasks. So it also runs `library-caller`, which drops its runtime.
 Without both changes, each program took 20 s (measured).

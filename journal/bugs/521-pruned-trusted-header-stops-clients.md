@@ -10,4 +10,4 @@ A model tester found it on 04284e4.
 
 **Cost.** One small file per trusted header. A header that only an earlier release has verified has no record.
 
-**Test.** `testing/regressions/test_bug_521_*.py`, and `test_bug_521_*` in `test_sdk_state.py`.
+**Test.** `sdk/python/tests/test_sdk_state.py`, and `test_bug_521_*` in `test_sdk_state.py`.

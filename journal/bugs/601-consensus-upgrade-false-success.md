@@ -8,6 +8,6 @@ Found by an independent model tester.
 
 **Fix.** The admin status has the consensus version, and `submit` tests it. `/v1/status` and `membership list` show it.
 
-**Test.** `test_bug_601_submit_succeeds_only_for_a_recorded_upgrade` fails on 04284e4.
+**Test.** `test_submit_succeeds_only_for_a_recorded_upgrade` fails on 04284e4.
 
 **Cost.** None.

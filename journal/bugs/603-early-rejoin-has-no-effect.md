@@ -8,6 +8,6 @@ Found by an independent model tester.
 
 **Fix.** The command renews the permission at each new height, and exits with 0 only once the signer is active. After two minutes without a block it exits with 3.
 
-**Test.** `test_bug_603_accepted_rejoin_ends_the_halt` fails on 04284e4.
+**Test.** `test_accepted_rejoin_ends_the_halt` fails on 04284e4.
 
 **Cost.** The command now blocks until the validator may vote.

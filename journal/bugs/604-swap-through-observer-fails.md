@@ -8,6 +8,6 @@ Found by an independent model tester.
 
 **Fix.** A validator announces its swap in its status, also to observers (SW5). The command asks every listed node, and exits with 3 if none confirms the swap.
 
-**Test.** `test_bug_604_swap_through_an_observer_reports_its_effect` fails on 04284e4.
+**Test.** `test_swap_through_an_observer_reports_its_effect` fails on 04284e4.
 
 **Cost.** One byte per status message, and at most 17 with a swap state (calculated). The mesh protocol had already changed since 04284e4.

@@ -10,6 +10,6 @@ Found by an independent model tester.
 
 **Options.** The report suggested the declarations of the latest votes. An observer gets none, and they are outdated in a halt without new rounds, so the status message carries them.
 
-**Test.** `test_bug_605_swap_considers_standing_swaps` fails on 04284e4. `test_bug_605_margin_counts_standing_swaps` compares the margin with the quorum rule for every set of voters and every single swap.
+**Test.** `test_swap_considers_standing_swaps` fails on 04284e4. `test_bug_605_margin_counts_standing_swaps` compares the margin with the quorum rule for every set of voters and every single swap.
 
 **Cost.** See bug 604. With standing swaps the margin is a lower bound.

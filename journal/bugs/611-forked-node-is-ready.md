@@ -8,6 +8,6 @@ Found by an independent model tester.
 
 **Fix.** Both name the fork, and waiting requests and streams end with it.
 
-**Test.** `test_bug_611_forked_node_is_not_ready` fails on 04284e4.
+**Test.** `test_forked_node_is_not_ready` fails on 04284e4.
 
 **Cost.** None.

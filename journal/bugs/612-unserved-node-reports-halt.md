@@ -8,6 +8,6 @@ Found by an independent model tester.
 
 **Fix.** A validator counts as connected only after its first message on the session. The node is then isolated, and its `problem` says that its key may have been removed.
 
-**Test.** `test_bug_612_removed_validator_reports_no_halt` fails on 04284e4.
+**Test.** `test_removed_validator_reports_no_halt` fails on 04284e4.
 
 **Cost.** None.

@@ -10,6 +10,6 @@ Found by an independent model tester.
 
 **Options.** Holding the checkpoint in memory survives no restart, and retention would have to keep its blocks. A full export would write gigabytes on every validator while a backlog drains, and one Byzantine prevote could cause it. Neither was built.
 
-**Test.** `test_bug_613_dispute_outlives_its_checkpoint_pruning_and_a_restart` fails on 04284e4.
+**Test.** `test_dispute_outlives_its_checkpoint_pruning_and_a_restart` fails on 04284e4.
 
 **Cost.** For 7 days after a dispute, up to one more state on disk, and the write sets of one checkpoint interval. A dispute within 10 minutes of the last is saved only at a node that saw another implementation contradicted, or once that time has passed.

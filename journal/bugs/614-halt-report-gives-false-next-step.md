@@ -8,6 +8,6 @@ Found by an independent model tester.
 
 **Fix.** The steps use the `VoterModel` of bug 605. A swap step is simulated with the default targets, and names the missing operators or another target if those do not suffice. On a chain that finalizes blocks, `swap` refuses a target that needs a validator that is down.
 
-**Test.** Both tests in `test_bug_614_halt_report_gives_false_next_step.py` fail on 04284e4.
+**Test.** Both tests in `testing/system/monitoring/test_halt_report_next_step.py` fail on 04284e4.
 
 **Cost.** A refused swap waits 2 s for restarting validators.

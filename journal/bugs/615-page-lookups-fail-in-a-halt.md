@@ -8,6 +8,6 @@ Found by an independent model tester.
 
 **Fix.** After that refusal it reads at the node's own height, and says that the answer may be stale.
 
-**Test.** `test_bug_615_page_lookups_answer_in_a_halt` fails on 04284e4.
+**Test.** `test_page_lookups_answer_in_a_halt` fails on 04284e4.
 
 **Cost.** None.

@@ -8,6 +8,6 @@ Found by an independent model tester.
 
 **Fix.** The duplicate and the transaction that used its reference have separate lists.
 
-**Test.** `test_bug_616_page_fields_describe_one_transaction` fails on 04284e4.
+**Test.** `test_page_fields_describe_one_transaction` fails on 04284e4.
 
 **Cost.** None.

@@ -19,7 +19,7 @@ after its own bursts. In a heap profile of a615e57, about 99% of the growth in t
 
 **Fix.** The node fixes the thresholds at 4 and 1 MiB, and trims every 30 s. The same halt then gave 75, 84 and 85 MiB (measured once). Thresholds of 128 KiB were not chosen, because every batch would need a mapping.
 
-**Test.** `testing/regressions/test_bug_701_memory_grows.py`, two extended tests. Both show the growth on 53675a7. On 1853e05 the steady load gave 75, 80, 81, 82, 85, 84, 86, 86, 86 and 86 MiB.
+**Test.** `testing/system/storage/test_node_memory.py`, two extended tests. Both show the growth on 53675a7. On 1853e05 the steady load gave 75, 80, 81, 82, 85, 84, 86, 86, 86 and 86 MiB.
 
 With the default lifetime, 15,000 transfers/s in bulks of 16, and `retain_heights` 256 (measured once each, on a loaded machine; MiB of the 62% node):
 

@@ -1,5 +1,7 @@
 # Bug 703: A small validator swaps, falls silent and halts the chain
 
+**The pause of a rotation is gone in version 4:** it [stays staged](../staged-changes.md) until the new key is ready. **The swaps are closed:** a file of `swap sign` also holds the signed swap back, so `swap --declaration` reverts a conflict as a command with the key does. A swap for every other implementation would need no `--from`, but would let the file's holder choose any. The halt after a swap and silence, and a conflict that no running command sees outside a halt, are in the [fault model](../../docs/concepts/fault-model.md#what-it-takes-to-break-the-ledger). The tests are in `testing/system/governance`. The rest of this file describes c2c08686.
+
 **Open in part.** Found by model reviewers and a model tester.
 
 **How it showed.** A validator with 5.6% of the stake swapped from `tree` to `paged`, and stopped. Finality halted, although the manual stated 6%, and the report advised only restarting that validator.

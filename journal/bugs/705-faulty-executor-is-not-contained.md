@@ -10,7 +10,7 @@ Found by reviews and by a model tester, by reading.
 | An executor could leave zombies (by reading) | `clone` allowed `CLONE_PARENT` | The filter refuses that flag, and `clone3`, from which C libraries fall back |
 | A correct executor with one thread per core was killed in a container (by reading) | The limit counted the CPU quota, which the sandbox hides | It counts the affinity mask |
 
-**Test.** `testing/regressions/test_bug_705_*`. Those of the first three rows fail on 04284e4. `test_bug_705_*` in `crates/execution` cover the limit's size and shared pages. The last two rows have no test.
+**Test.** `testing/system/executors/test_executor_containment.py`. Those of the first three rows fail on 04284e4. `test_bug_705_*` in `crates/node/execution` cover the limit's size and shared pages. The last two rows have no test.
 
 **Cost.** Two descriptors for each executor. A program that needs `clone3` itself no longer starts threads.
 

@@ -8,6 +8,6 @@ A review of 04284e4 found it by reading. The witness lost a proposal after 1,024
 
 **No fix for the crash.** Until its sync ends, the witness's disk equals that of a validator that crashed before the proposal arrived. Delaying the prevote until the sync would not help, because the prevote only adds copies. The fault model states this.
 
-**Test.** `test_bug_706_*` in `crates/replica/tests/protocol/double_proposals.rs`.
+**Test.** `test_bug_706_*` in `crates/protocol/replica/tests/protocol/double_proposals.rs`.
 
 **Cost.** None.

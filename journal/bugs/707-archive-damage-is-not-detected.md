@@ -9,4 +9,4 @@ which made its test fail now and then. A second one omitted `checkpoints/`, `sta
 
 **Cost.** Up to 8 requests a second, or about 90 GB a day with full packs (extrapolated). At 15,000 transfers/s the archive grows faster than that, so the scrub is a sample. Speed was not measured.
 
-**Test.** `test_bug_707_*`. The one in `testing/regressions` failed on 04284e4.
+**Test.** `test_bug_707_*`. The one in `testing/system/archive/test_archive_damage_detection.py` failed on 04284e4.

@@ -7,6 +7,6 @@ block.
 
 **Fix.** They never do.
 
-**Test.** `testing/regressions/test_bug_708_*.py`, which failed with the programs and the SDK of 04284e4.
+**Test.** `testing/system/payments/test_retry_with_incomplete_history.py`, which failed with the programs and the SDK of 04284e4.
 
 **Cost.** See bug 102.

@@ -8,6 +8,6 @@ Reviews of 04284e4 found both cases by reading. They were shown with mock transp
 
 **What stays.** Faulty validators with half of the stake that serves a joiner can slow it, and four served keys can hold all leases. A checkpoint is then served only while it is among the two newest.
 
-**Test.** `test_bug_709_*` in `crates/sync/tests/sync/state_sync.rs`.
+**Test.** `test_bug_709_*` in `crates/node/sync/tests/sync/state_sync.rs`.
 
 **Cost.** Joiners can keep four replaced checkpoints on a server's disk instead of two.

@@ -32,8 +32,8 @@ The test's forwards are full, so all are now refused. Smaller ones can fill the 
 
 **Cost.** With an empty pool, a sender seals refused forwards in its own lane. It was not timed. A chain without a burst pool refuses no more forwards than before.
 
-**Test.** `testing/regressions/test_bug_710_validator_floods_lanes.py`, extended. With forwards, its limit is 5 s.
-`test_bug_710_*` in `crates/mempool/tests/rate_quota.rs` and `crates/replica/tests/protocol/forward_limits.rs` cover the rules.
+**Test.** `testing/system/consensus/test_lane_flood.py`, extended. With forwards, its limit is 5 s.
+`test_bug_710_*` in `crates/protocol/mempool/tests/rate_quota.rs` and `crates/protocol/replica/tests/protocol/forward_limits.rs` cover the rules.
 
 **Refuted: a paced request holds all admission capacity.** `admit_transactions` releases a paced request's reservations before it waits, since 622fb17.
 `light_member_overtakes_large_requests_and_their_excess_is_refused` sends paced requests that each equal the whole capacity.

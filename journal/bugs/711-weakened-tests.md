@@ -8,7 +8,7 @@ The product passes each test below. "Seen to fail" means with the mechanism disa
 | A light member's latency beside an overload | The first version, with 15,000/s and twice the usual median, is an extended test. The ratios were 1.38, 1.53 and 1.45 (measured once each) |
 | The client's limit on concurrent lookups | `client_lookup_limit.rs`. Seen to fail with 199 lookups, once the limit of bug 819 was disabled too |
 | `split-equivocation` loses relayed blocks | The case `relayed` loses none. It requires the evidence and no fork, but no split |
-| Timed scenarios run in shared memory | An extended test runs all five on the disk, and passed once. `test_bug_711_syncs_on_the_critical_path.py` counts the syncs of a block and of a transfer |
+| Timed scenarios run in shared memory | An extended test runs all five on the disk, and passed once. `testing/system/storage/test_sync_count_on_critical_path.py` counts the syncs of a block and of a transfer |
 | No races just after an upgrade; no `pay --cancel` or group of several senders | `test_no_race_debits_an_order_twice_just_after_the_upgrade`. The test of bug 211 covers `group submit` of expired bytes |
 | A busy loop extends the mesh's liveness limits | Only a wait for a core counts |
 | A closed session's messages | Tests of the sender's queue and of the receiver's |
@@ -36,7 +36,7 @@ These checks were too wide or missing:
 | The history checker ignored a command's `view` | It is compared with the chain, also beside a nested cancel. 507 views of two real runs passed |
 | `sdk_gateways.py` accepted any share of unknown outcomes | At most a tenth of the payments. One run had none in 2,747 |
 | The refusal's text at the peer limit | `the_refusal_at_the_peer_limit_names_the_setting` |
-| `bench` added a failed group's legs to the next group's first leg | Receipts do not mark a group's start, so it reads such a block's bodies, which the receipts' ids commit to. If no node supplies them, it still gives that leg the larger sum. One more download for each such block (counted). `test_bug_711_*` in `balances.rs` and `testing/regressions` |
+| `bench` added a failed group's legs to the next group's first leg | Receipts do not mark a group's start, so it reads such a block's bodies, which the receipts' ids commit to. If no node supplies them, it still gives that leg the larger sum. One more download for each such block (counted). `test_bug_711_*` in `balances.rs` and `testing/system/deployment/test_bench_of_failed_groups.py` and `testing/system/storage/test_sync_count_on_critical_path.py` |
 | The repetition in `lost-batches` had never run | In a build whose first attempt started no quorum, `lost-log` repeated its injection twice, and passed (one run) |
 
 **Not restored.** An executor's limit per hash stays at the specification's 44 bytes. It was once 40, which the executors miss.

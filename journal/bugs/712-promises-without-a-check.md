@@ -4,8 +4,8 @@ The project's own list of promises named them on 04284e4. None of the new checks
 
 | Promise | Test | Result (measured) |
 |---|---|---|
-| P2 after a power loss | `test_bug_712_power_loss.py` shuts four ext4 images down without a log flush, under load. It is extended, because it needs root | 20 losses of all nodes at once. Every node kept each confirmed transfer at its height, and each data directory passed `audit` |
-| Key files and the file of `transfer --resend` are synced | `test_bug_712_client_files_are_synced.py` reads the system calls of the command and the SDK | The file and its directory are synced, the transfer's before its submission |
+| P2 after a power loss | `testing/system/storage/test_power_loss.py` shuts four ext4 images down without a log flush, under load. It is extended, because it needs root | 20 losses of all nodes at once. Every node kept each confirmed transfer at its height, and each data directory passed `audit` |
+| Key files and the file of `transfer --resend` are synced | `testing/system/clients/test_client_file_durability.py` reads the system calls of the command and the SDK | The file and its directory are synced, the transfer's before its submission |
 | Early evidence | `test_bug_712_*` in the registry's `rules.rs` and the replica's `stored_evidence.rs` | It is not recorded, accepted or proposed below its height, and each happens at that height |
 | Hashing without AVX-512 and SHA instructions | `test_bug_712_*` in `test_differential.py` runs the four executors under Valgrind, whose CPU reports neither | They match the model under all three rule versions |
 

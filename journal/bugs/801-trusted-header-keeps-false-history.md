@@ -13,4 +13,4 @@ deletes such blocks instead. A quarantine of any node's history was considered a
 
 **Cost.** An honest old disk is refused too if the validators have pruned its newest block. A node that 04284e4 has already synced is not checked.
 
-**Test.** `test_bug_801_*`. The two with a false history in `testing/regressions` failed before their fixes.
+**Test.** `test_bug_801_*`. The two with a false history in `testing/system/sync/test_state_sync_discards_false_history.py` failed before their fixes.

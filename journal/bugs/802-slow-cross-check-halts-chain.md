@@ -8,6 +8,6 @@ A model tester found it on 04284e4.
 
 **Fix.** The extension of [bug 404](404-large-block-livelock.md) ends the halt. A ready cross-check without a result in two such rounds of a height also gets a second one (C23), so that it does not delay every block.
 
-**Test.** `test_bug_802_*` in `crates/replica/src/execution/tests.rs`. Without the fix, no second cross-check started.
+**Test.** `test_bug_802_*` in `crates/protocol/replica/src/execution/tests.rs`. Without the fix, no second cross-check started.
 
 **Cost.** The memory and CPU of that executor.

@@ -10,4 +10,4 @@ A model tester found it on 04284e4.
 
 **Cost.** None known. Speed was not measured. The status still shows no height until the header is reached.
 
-**Test.** `test_bug_804_*`. The one in `testing/regressions` failed on 04284e4.
+**Test.** `test_bug_804_*`. The one in `testing/system/sync/test_slow_block_source_replacement.py` failed on 04284e4.

@@ -8,6 +8,6 @@ Found by an independent model tester.
 
 **Fix.** It refuses an issuer or a member, which `genesis assemble` never writes. It and `assemble` print the rules, the genesis version, the time and the block interval.
 
-**Test.** `test_bug_805_genesis_with_an_authority_is_refused` fails on 04284e4.
+**Test.** `test_genesis_with_an_authority_is_refused` fails on 04284e4.
 
 **Cost.** An edited genesis with an authority no longer passes `genesis verify`. Nodes still load it.

@@ -8,6 +8,6 @@ A model tester found it on 04284e4.
 
 **Fix.** The node checks the target's program before a swap, and announces the unusable ones (SW5), which `swap` refuses through any API. It recommends only implementations that hold stake and are neither unusable nor contradicted.
 
-**Test.** `test_bug_808_recommended_swap_ends_the_halt` fails on 04284e4.
+**Test.** `test_recommended_swap_ends_the_halt` fails on 04284e4.
 
 **Cost.** A swap to a program that is not running starts it once more.

@@ -11,4 +11,4 @@ A model tester found it on 04284e4.
 **Cost.** Such an audit reads the store up to three times, and is one range without parallel jobs. Speed was not measured.
 [Bug 929](929-audit-selects-abandoned-branch-of-equal-length.md) fixed the case of a longer abandoned branch.
 
-**Test.** `test_bug_809_*`. The one in `testing/regressions` failed on 04284e4.
+**Test.** `test_bug_809_*`. The one in `testing/system/audit/test_audit_after_restart.py` failed on 04284e4.

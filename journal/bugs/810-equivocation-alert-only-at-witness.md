@@ -8,6 +8,6 @@ A model tester found it on 04284e4.
 
 **Fix.** Every node exports `qledger_jailed_validators` from its membership, and the alert also fires on that, until `unjail` or a removal.
 
-**Test.** `test_bug_810_equivocation_alert_fires_for_every_node`, an extended test, and a case in `deploy/alerts-test.yml`.
+**Test.** `test_equivocation_alert_fires_for_every_node`, an extended test, and a case in `deploy/alerts-test.yml`.
 
 **Cost.** The alert lasts as long as a validator is jailed.

@@ -9,6 +9,6 @@ Found by an independent model tester.
 **Fix.** With the trusted header of the proof's own block, a listed node confirms the proof. Without a node, the proof's membership must hash to the header's `next_membership_hash`.
 Not examined: whether the libraries accept a false result for the height of a trusted header that ends an epoch.
 
-**Test.** `test_bug_812_receipt_of_a_replaced_membership_is_refused` fails on 04284e4.
+**Test.** `test_receipt_of_a_replaced_membership_is_refused` fails on 04284e4.
 
 **Cost.** A receipt of a block that changes the membership needs a node, or the header that began its epoch.

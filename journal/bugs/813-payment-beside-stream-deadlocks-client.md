@@ -10,4 +10,4 @@ A model tester found it on 04284e4.
 
 **Cost.** After an expiry the work is done twice.
 
-**Test.** `testing/regressions/test_bug_813_*.py`, and `bug_813_*` in `crates/client/src/lease.rs`.
+**Test.** `testing/system/clients/test_payment_beside_stream.py`, and `bug_813_*` in `crates/client/client/src/lease.rs`.

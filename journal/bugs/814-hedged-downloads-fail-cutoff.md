@@ -12,4 +12,4 @@ A model tester found it on 04284e4.
 
 **Cost.** A faulty node that sends useless bytes delays a download by half of the call's timeout instead of 3 s.
 
-**Test.** `testing/regressions/test_bug_814_*.py`, and `test_bug_814_*` in `test_sdk_connections.py`.
+**Test.** `testing/system/clients/test_cutoff_over_slow_link.py`, and `test_bug_814_*` in `test_sdk_connections.py`.

@@ -8,6 +8,6 @@ Found by an independent model tester.
 
 **Fix.** That of bug 812: a listed node is asked first.
 
-**Test.** `test_bug_816_nodes_supply_the_membership_of_a_trusted_header` fails on 04284e4.
+**Test.** `test_nodes_supply_the_membership_of_a_trusted_header` fails on 04284e4.
 
 **Cost.** None.

@@ -8,6 +8,6 @@ Found by an independent model tester.
 
 **Fix.** `audit` and `verify` always ask the listed nodes first. The trusted header alone counts only if no node is listed or none can decide, and the output names the source.
 
-**Test.** `test_bug_817_listed_nodes_refute_an_archive_with_the_trusted_header` fails on 04284e4.
+**Test.** `test_listed_nodes_refute_an_archive_with_the_trusted_header` fails on 04284e4.
 
 **Cost.** Unreachable listed nodes delay the command by their timeout of 10 s.

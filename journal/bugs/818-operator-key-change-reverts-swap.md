@@ -10,6 +10,6 @@ A model tester found it on 04284e4.
 
 **Options.** Putting every declaration first failed `stolen_operator_key_records_no_declaration_beside_its_replacement`.
 
-**Test.** `test_bug_818_operator_key_change_reverts_no_swap` fails on 04284e4.
+**Test.** `test_operator_key_change_reverts_no_swap` fails on 04284e4.
 
 **Cost.** After a contradiction, a swap that a stolen key signed can be recorded in the block that replaces that key. The new key can undo it.

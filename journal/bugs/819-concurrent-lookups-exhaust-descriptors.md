@@ -12,4 +12,4 @@ A model tester found it on 04284e4.
 
 **Cost.** Over HTTP/1.1 each read is a task, and a node gets at most 64 reads per round trip.
 
-**Test.** `testing/regressions/test_bug_819_*.py`.
+**Test.** `testing/system/clients/test_descriptors_with_concurrent_lookups.py`.

@@ -10,4 +10,4 @@ A model tester found it on 04284e4.
 
 **Cost.** A stream that is behind holds 4 blocks' receipts instead of 1.
 
-**Test.** `testing/regressions/test_bug_821_*.py`, and `test_headers_are_requested_concurrently` in `test_sdk_state.py`.
+**Test.** `testing/system/clients/test_stream_over_distant_link.py`, and `test_headers_are_requested_concurrently` in `test_sdk_state.py`.

@@ -8,6 +8,6 @@ balance.
 **Fix.** For such a block, both clients also verify its child, which holds its result.
 
 **Test.** `test_bug_823_*` in `sdk/python/tests/test_sdk_state.py`, which failed with the SDK of 04284e4.
-`testing/regressions/test_bug_823_*.py` covers the commands too.
+`testing/system/light_client/test_trusted_header_at_epoch_end.py` covers the commands too.
 
 **Cost.** Such a header is unusable until the next block is final.

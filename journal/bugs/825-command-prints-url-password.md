@@ -10,4 +10,4 @@ A model tester found it on 04284e4.
 
 **Cost.** Basic authentication through the URL, which no page documented, no longer works.
 
-**Test.** `testing/regressions/test_bug_825_*.py`, and `test_bug_825_*` in `sdk/python/tests/test_sdk_connections.py`.
+**Test.** `testing/system/clients/test_url_password_redaction.py`, and `test_bug_825_*` in `sdk/python/tests/test_sdk_connections.py`.

@@ -6,6 +6,6 @@ A model tester found it in the fix of bug 206. The row was reported as `rejected
 
 **Fix.** That height comes from a linearizable read.
 
-**Test.** `test_bug_829_*` in `testing/regressions/`. Without the fix, the rejected row settled.
+**Test.** `testing/system/payments/test_cancel_through_lagging_node.py`. Without the fix, the rejected row settled.
 
 **Cost** (counted). One barrier read for each `--cancel`.

@@ -6,6 +6,6 @@ A model tester found it in the code of 04284e4. It was shown on one replica with
 
 **Fix.** A node evicts nothing from a lane while it fetches that lane for a proposal (C31).
 
-**Test.** `test_bug_831_*` in `crates/replica/tests/protocol/blocked_lanes.rs`. Without the fix, the block was never executed.
+**Test.** `test_bug_831_*` in `crates/protocol/replica/tests/protocol/blocked_lanes.rs`. Without the fix, the block was never executed.
 
 **Cost.** An owner's new branch can wait until that fetch ends.

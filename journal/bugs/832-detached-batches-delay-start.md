@@ -6,6 +6,6 @@ A model tester found it in the code of 04284e4. It was shown in a unit test, not
 
 **Fix.** Only a child of the preferred branch, and each lane's last batch, select the branch.
 
-**Test.** `test_bug_832_*` in `crates/mempool/tests/cut.rs`. Without the fix, 65,535 batches took over 30 s (measured).
+**Test.** `test_bug_832_*` in `crates/protocol/mempool/tests/cut.rs`. Without the fix, 65,535 batches took over 30 s (measured).
 
 **Cost.** None.

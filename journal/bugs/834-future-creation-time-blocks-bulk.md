@@ -10,4 +10,4 @@ A model tester found it on 3a4ee6e.
 
 **Cost.** None.
 
-**Test.** `bug_834_*` in `crates/api/tests/api/client_creation_time.rs`.
+**Test.** `bug_834_*` in `crates/node/api/tests/api/client_creation_time.rs`.

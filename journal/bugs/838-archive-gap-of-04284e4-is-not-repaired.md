@@ -4,7 +4,7 @@ A model tester found it on 3a4ee6e.
 
 **How it showed.** After bug 304 under 04284e4, the upgraded node with `archive = true` still refuses heights 65 to 128, with no error in its metrics or status (2 of 2 runs). Released volumes without batches also stay so. The loss is permanent once the peers prune.
 
-**Cause.** `list_required_gaps` (crates/storage/src/ledger/required.rs) starts at the retention floor, and `insert_block` refuses lower heights. `compute_archive_floor` passes heights that are neither stored nor released.
+**Cause.** `list_required_gaps` (crates/storage/storage/src/ledger/required.rs) starts at the retention floor, and `insert_block` refuses lower heights. `compute_archive_floor` passes heights that are neither stored nor released.
 
 **Fix.** With `archive = true`, backfill stores a gap's blocks below the retention floor, anchored at the archived child, and the uploader archives them (AR15). A gap that no peer has raises
 `QledgerArchiveFailing`. Lowering the floor instead would hide the archive above the gap from searches.
@@ -13,4 +13,4 @@ A released volume without batches returns to the ledger when the scrub finds it,
 **Cost.** Pruning pauses until the repair is released. After a restart in that time, searches above the gap are refused until then.
 A completion needs the disk space of one volume, and happens only when the scrub reaches the volume and peers have all of its batches.
 
-**Test.** `test_bug_838_*`. The one of the gap in `testing/regressions` failed before the fix.
+**Test.** `test_bug_838_*`. The one of the gap in `testing/system/archive/test_archive_gap_repair.py` failed before the fix.

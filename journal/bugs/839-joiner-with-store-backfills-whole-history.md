@@ -10,4 +10,4 @@ A model tester found it on 3a4ee6e.
 
 **Cost.** None.
 
-**Test.** `test_bug_839_*`. The one in `testing/regressions` failed before the fix.
+**Test.** `test_bug_839_*`. The one in `testing/system/archive/test_backfill_range_with_empty_store.py` failed before the fix.

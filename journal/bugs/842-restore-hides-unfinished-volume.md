@@ -12,4 +12,4 @@ also recovers the unreleased volumes of 04284e4. A catalog for each segment was 
 
 **Cost.** Up to two list requests a second while a node backfills, and one for each permanent gap every 10 minutes.
 
-**Test.** `test_bug_842_*`. The one in `testing/regressions` failed before the fix.
+**Test.** `test_bug_842_*`. The one in `testing/system/archive/test_unfinished_volume_after_restore.py` failed before the fix.

@@ -14,6 +14,6 @@ Model testers found them on 04284e4, most by reading.
 | A parent of `data_dir` with mode 0711 failed every start | The file system is synced instead. No test covers it, because CI runs as root |
 | SIGTERM with a paused signer exited with 1 | The close waits longer than a signer request. No test covers it |
 
-**Test.** `test_bug_850_*` in `testing/regressions/` and `crates/api/src/opening_budgets.rs`.
+**Test.** `test_bug_850_*` in `testing/system/deployment/test_node_input_validation.py` and `crates/node/api/src/opening_budgets.rs`.
 
 **Cost.** None measured.

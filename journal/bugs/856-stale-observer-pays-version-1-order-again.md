@@ -11,6 +11,6 @@ A model tester found it in the fixes of bugs 102 and 103. The observer and one s
 | A barrier for every submission | Stops admission in every partition |
 | Raise `payments_after` at the upgrade to version 3 | Drops every pending payment at the upgrade, and leaves version 2 as it is |
 
-**Test.** `testing/regressions/test_bug_856_*`. It fails on 53675a7.
+**Test.** `testing/system/observers/test_observer_that_missed_upgrade.py`. It fails on 53675a7.
 
 **Cost.** Under rule version 2, a node that starts during a partition answers submissions with `partitioned`.

@@ -9,7 +9,7 @@ The former owner may be the only holder, and peers no longer serve its key, so i
 
 **Options**, none measured. Choosing successors by `HeldTips` fails because only proposers receive them, and only for suspected lanes. If every holder resubmitted at once, 320 validators would send the backlog 320 times.
 
-**Test.** `test_bug_857_*` in `crates/replica/tests/protocol/lost_backlogs.rs`.
+**Test.** `test_bug_857_*` in `crates/protocol/replica/tests/protocol/lost_backlogs.rs`.
 
 **Cost.** One more lane message. The owner's restart sends its cleared batches a third time, and the replay window skips them.
 

@@ -16,7 +16,7 @@ An option that names the highest abandoned height was rejected, because it adds 
 The record did not know in which later rounds its key had signed below its parent, so those were open again. It now has `round_history`: the 64 highest
 rounds with their heights, and one upper bound for all others. Keeping the latest 64 was rejected: one bound for the older ones would close the rounds of the longest halt at every height.
 
-**Tests.** `test_bug_858_signer_signs_no_round_of_an_abandoned_height_again`, and `test_bug_858_*` in `crates/signer` and `crates/types`.
+**Tests.** `test_bug_858_signer_signs_no_round_of_an_abandoned_height_again`, and `test_bug_858_*` in `crates/safety/signer` and `crates/safety/types`.
 
 **Cost** (counted). At most 784 bytes in each write of the record. If blocks need this signer, an abandoned height can take as many failed rounds as the 65th highest recorded round, plus one.
 A record has no history from before its creation or its upgrade from version 3.

@@ -7,6 +7,6 @@ A model tester found it in the fix of bug 417. With the height that `status` sho
 **Fix.** It refuses a directory that holds the block, or only later ones. A remote signer's directory has no blocks, so the record also keeps the later slot closed ([bug 858](858-abandon-block-refuses-signer-ahead.md)).
 Refusing every record with a later slot was rejected, because a signer that saw the lost block finalized has one too.
 
-**Test.** `test_bug_859_*` in `testing/regressions` and `crates/signer/tests/signing_rules/recovery.rs`.
+**Test.** `test_bug_859_*` in `testing/regressions` and `crates/safety/signer/tests/signing_rules/recovery.rs`.
 
 **Cost.** None beyond that of bug 858.

@@ -7,6 +7,8 @@ A model tester found it. A network of 04284e4 finalized nothing from the second 
 **Fix.** The guide asks for a coordinated restart when that version changes, and `status` names both versions at a node that is not live. The halt between the restarts remains.
 Staying compatible with version 3 was rejected: `Status`, `Rejoin`, the lane messages and relayed recovery statements all changed, and the design keeps no code for an old protocol.
 
-**Test.** `test_bug_860_*` in `testing/regressions`.
+**Test.** `testing/system/monitoring/test_protocol_mismatch_status.py`.
 
 **Cost.** None.
+
+**Update.** The handshake now [negotiates its version](../wire-version-negotiation.md), so later releases need no simultaneous restart. The upgrade from a release up to c2c08686 still does.

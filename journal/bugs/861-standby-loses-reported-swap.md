@@ -1,5 +1,7 @@
 # Bug 861: a swap is reported although a standby then votes without it
 
+**Resolved by the [spare](../spare-as-observer.md).** A swap takes effect only once the signer has synced it (SW7), so no node holds one that the next lacks. Without a signer it is refused or expires, which is in the fault model. The rest describes the standby of c2c08686.
+
 A model tester found it in the fix of bug 602. `swap` exited with 0 while the signer was down. The standby then got the signer and kept the faulty executor, and the repeated command claimed that the validator already ran the target.
 
 **Cause.** A node listed its own swap before its signer had it. Without the signer it reaches no peer, so nobody else could learn it.

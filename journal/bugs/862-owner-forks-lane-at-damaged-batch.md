@@ -7,6 +7,6 @@ A model tester found it. After one flipped bit in the owner's batch log, 4,688 o
 **Fix.** Each peer tells a connecting owner the head that it holds. The owner fetches what it lacks, and its first seal after a start or a loss waits while that fetch advances (C30).
 Waiting only for detached batches was rejected, because it misses a lost end of the lane. If holders resubmitted every orphan, a faulty owner could spend their quotas.
 
-**Test.** `test_bug_862_*` in `crates/replica/tests/protocol/lost_backlogs.rs`.
+**Test.** `test_bug_862_*` in `crates/protocol/replica/tests/protocol/lost_backlogs.rs`.
 
 **Cost.** One message per connection with a backlog. A faulty peer can delay the first seal by 5 s, and so hide the true head. Intake is forwarded meanwhile.

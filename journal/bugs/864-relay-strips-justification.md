@@ -6,6 +6,6 @@ A model tester found it in the code of 04284e4. It was shown on one replica with
 
 **Fix.** The quorum of any later copy counts (C4). The proposer sends its own copy to everyone.
 
-**Test.** `test_bug_864_*` in `crates/replica/tests/protocol/proposals.rs`.
+**Test.** `test_bug_864_*` in `crates/protocol/replica/tests/protocol/proposals.rs`.
 
 **Cost.** None.

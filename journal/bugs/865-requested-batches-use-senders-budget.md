@@ -6,6 +6,6 @@ A model tester of faulty validators found it on 04284e4. After an owner had give
 
 **Fix.** A batch that was requested for a block, along a chain of verified headers, needs no walk and is not charged.
 
-**Test.** `test_bug_865_*` in `crates/replica/tests/protocol/blocked_lanes.rs`. The original case was not run again.
+**Test.** `test_bug_865_*` in `crates/protocol/replica/tests/protocol/blocked_lanes.rs`. The original case was not run again.
 
 **Cost.** None.

@@ -6,6 +6,6 @@ A model tester of the fix of bug 416 found it. The lost disk and an absent valid
 
 **Fix.** It declines them at the next height too (C20).
 
-**Test.** `test_bug_867_*` in `crates/replica/tests/protocol/operator_commands.rs`.
+**Test.** `test_bug_867_*` in `crates/protocol/replica/tests/protocol/operator_commands.rs`.
 
 **Cost.** If all validators rejoin with a permit, the second block also takes one more round per validator.

@@ -6,6 +6,6 @@ A model tester found it in the fix of bug 508. Beside 1,500 streams of old block
 
 **Fix.** They are read under the member's name.
 
-**Test.** The extended test in `testing/regressions/test_bug_869_*`. It fails on 53675a7.
+**Test.** The extended test in `testing/system/limits/test_stream_queue_fairness.py`. It fails on 53675a7.
 
 **Cost.** None measured.

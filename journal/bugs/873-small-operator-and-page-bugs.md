@@ -24,6 +24,6 @@ Model testers saw each once on 04284e4, or found it by reading.
 
 A lookup of a disputed id says that it "may be mistyped, or pending at another node", which is true.
 
-**Test.** `test_bug_873_small_operator_and_page_bugs.py`, `test_bug_873_*` in `crates/api/tests/api/halt.rs` and `testing/web`, `test_page_states_nothing_that_it_cannot_know`, and `test_operator_scenario.py`. The other changes of texts, and that of the rate, have no test.
+**Test.** `testing/system/monitoring/test_refusal_causes.py`, `test_bug_873_*` in `crates/node/api/tests/api/halt.rs` and `testing/web`, `test_page_states_nothing_that_it_cannot_know`, and `test_operator_scenario.py`. The other changes of texts, and that of the rate, have no test.
 
 **Cost.** `membership list` sends one more request to each listed node.

@@ -6,6 +6,6 @@ A model tester found it on 04284e4. After SIGTERM, the node took 10 s and exited
 
 **Fix.** That handshake has the key connection's timeout of 2 s.
 
-**Test.** `test_bug_874_*` in `crates/node/src/signer/tests.rs`. The original case was not run again.
+**Test.** `test_bug_874_*` in `crates/node/node/src/signer/tests.rs`. The original case was not run again.
 
 **Cost.** None, because the key connection already needs a handshake within 2 s.

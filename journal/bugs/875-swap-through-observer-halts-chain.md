@@ -8,6 +8,6 @@ A model tester found it on d5fc9e3. It is a remaining case of bug 614.
 
 **Fix.** `margin_stake` is null in the same cases. Then `swap` asks every listed node, and refuses if none knows and none reports a halt.
 
-**Test.** `test_bug_875_swap_through_an_observer_considers_stopped_validators` fails without the fix.
+**Test.** `test_swap_through_an_observer_considers_stopped_validators` fails without the fix.
 
 **Cost.** A swap through only syncing, stalled or isolated nodes, or observers that miss a validator, needs `--allow-no-quorum`, also if it is harmless. An unresponsive listed node delays that refusal by 5 s.

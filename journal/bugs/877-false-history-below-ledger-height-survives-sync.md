@@ -6,6 +6,6 @@ A model tester found it in the second fix of bug 801, which caused it. The node 
 
 **Fix.** The ledger's tip is confirmed instead.
 
-**Test.** `testing/regressions/test_bug_877_*`. It fails on d5fc9e3.
+**Test.** `testing/system/sync/test_false_history_below_ledger_height.py`. It fails on d5fc9e3.
 
 **Cost.** As for bug 801.

@@ -16,7 +16,7 @@ Model testers and reviewers found them, on 04284e4 and in the fixes since.
 | `bench` excused a false `insufficient_funds` after a failed group (bug 711) | It added the failed legs to any next receipt | It adds them only to a leg of the same block |
 | A pardon of double votes kept an earlier double proposal off the chain (P5) | Both kinds shared `pardoned_height` | From rule version 3 on, it moves only if a double proposal is recorded. A second offence of a recorded kind stays unrecorded: its proposer is already caught, evidence is not limited to scheduled slots, and so one key could start an epoch in every block |
 
-**Tests.** `testing/regressions/test_bug_883_*.py`, `crates/registry/tests/rules.rs`, `deploy/alerts-test.yml`, and `test_bug_711_*` in `crates/load/src/bench/balances.rs`.
+**Tests.** `testing/system/clients/test_client_errors.py` and `testing/system/clients/test_command_output.py` and `testing/system/consensus/test_node_liveness.py` and `testing/system/limits/test_account_opening_budget.py` and `testing/system/monitoring/test_non_voting_status.py`, `crates/safety/registry/tests/rules.rs`, `deploy/alerts-test.yml`, and `test_bug_711_*` in `crates/tools/load/src/bench/balances.rs`.
 
 **Cost.** None expected, and none measured.
 
@@ -38,7 +38,7 @@ Model testers and reviewers found them, on 04284e4 and in the fixes since.
 | The SDK reported a shorter chain's nodes as unavailable | Only a failed certificate prompted the comparison of chain ids | So does `height_not_reached` |
 | `transfer --json` printed nothing for a mismatch or an expiry | Both were only errors | It prints `mismatch` or `expired`. The latter has no test |
 
-**Tests.** `testing/regressions/test_bug_883_{nodes,clients}.py`, and `test_bug_883_*` in `crates/archive`.
+**Tests.** `pytest -k bug_883_`, and `test_bug_883_*` in `crates/storage/archive`.
 
 **Cost.** The recovery in its test takes 2.9 s instead of 13 s (measured). A start needs about 32 threads beyond its pools. A small call whose steps together exceed the timeout now fails.
 
@@ -60,7 +60,7 @@ Model testers and reviewers found them, on 04284e4 and in the fixes since.
 
 [Bug 889](889-joiner-with-slow-clock-counts-as-ready.md) has two cases of wrong clocks.
 
-**Tests.** `testing/regressions/test_bug_883_status_and_operator_commands.py`, `deploy/alerts-test.yml`, and `test_bug_883_*` in `crates/api`, `crates/replica` and `crates/storage`.
+**Tests.** `testing/system/monitoring/test_non_voting_status.py`, `deploy/alerts-test.yml`, and `test_bug_883_*` in `crates/node/api`, `crates/protocol/replica` and `crates/storage/storage`.
 
 **Cost.** None measured. An importing cross-check's program starts once more. Earlier commands cannot parse the new cause.
 
@@ -77,7 +77,7 @@ Model testers and reviewers found them, on 04284e4 and in the fixes since.
 
 ## Open
 
-`test_bug_883_simultaneous_openings.py` is the expected-failure test. "Run" means that a tester saw it, often once. "Read" means from the code or specification.
+`testing/system/limits/test_account_opening_budget.py` is the expected-failure test. "Run" means that a tester saw it, often once. "Read" means from the code or specification.
 "Earlier" means that it was reported on 04284e4, has no known fix, and was not run again.
 
 | Nodes | Evidence |

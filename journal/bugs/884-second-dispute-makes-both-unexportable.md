@@ -6,6 +6,6 @@ A model tester found it in the fix of bug 613.
 
 **Fix.** The export falls back to the saved dispute at any height. Only a save starts the interval.
 
-**Test.** `testing/regressions/test_bug_884_*`. It fails on 8074141.
+**Test.** `testing/system/executors/test_export_of_two_disputes.py`. It fails on 8074141.
 
 **Cost.** None.

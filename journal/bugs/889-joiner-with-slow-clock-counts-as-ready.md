@@ -20,7 +20,7 @@ limit would shorten the first block further, but one silent validator would then
 | Behind | 40 to 60 s | 20 to 30 s | 5 to 6 | 9 |
 | Ahead | 40 to 60 s | under 11 s | 7 | 49 to 84 |
 
-**Tests.** `test_bug_889_*` in `testing/regressions`, `testing/simulator/tests/scripted_faults.rs` and `crates/replica/src/clock_check.rs`.
+**Tests.** `test_bug_889_*` in `testing/regressions`, `testing/simulator/tests/scripted_faults.rs` and `crates/protocol/replica/src/clock_check.rs`.
 
 **Cost.** A joiner is ready two blocks later, and not while most blocks reach it over 2 s after their time.
 

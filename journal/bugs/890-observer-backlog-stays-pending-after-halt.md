@@ -36,8 +36,8 @@ A fixed timeout per forward would send everything twice on a slow link.
 
 **Cost.** One small message per forward of an observer. A paused validator that resumes may seal a forward that was repeated, and the replay window skips the copy. Not timed.
 
-**Test.** `test_bug_890_*` in `testing/regressions`, and in `crates/replica/tests/protocol/forward_limits.rs` and `forwarding.rs`.
+**Test.** `testing/system/observers/test_observer_backlog_after_halt.py`, and in `crates/protocol/replica/tests/protocol/forward_limits.rs` and `forwarding.rs`.
 
-**A race in the test.** `test_bug_890_observer_repeats_a_forward_that_a_paused_validator_never_read` signed at validator 0's height and then paused all validators.
-An observer that was one block behind could not reach `unused_through`, and answered 503 `height_not_reached`, as docs/api.md specifies. The test now signs at the observer's height.
+**A race in the test.** `test_observer_repeats_a_forward_that_a_paused_validator_never_read` signed at validator 0's height and then paused all validators.
+An observer that was one block behind could not reach `unused_through`, and answered 503 `height_not_reached`, as docs/reference/api.md specifies. The test now signs at the observer's height.
 With 24 concurrent runs on 8 cores, it failed in 4 of 192 runs before and in 0 of 192 after (measured). The test of the isolated validator had the same race (by reading), and got the same change.

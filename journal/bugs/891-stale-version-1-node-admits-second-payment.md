@@ -12,6 +12,6 @@ The observer then admitted a version 1 body with the same reference, which settl
 | One barrier after the start, as under version 2 | Misses a node that is cut off later, as here |
 | A barrier for every submission | Also stops bodies without a reference, which no retry matches |
 
-**Test.** `test_bug_891_*` in `testing/regressions/test_bug_856_*`. Without the fix it shows the second debit.
+**Test.** `test_bug_891_*` in `testing/system/observers/test_observer_that_missed_upgrade.py`. Without the fix it shows the second debit.
 
 **Cost.** Under rule version 1, such a submission takes one more round trip (not measured), and a partitioned node refuses it with `partitioned`.

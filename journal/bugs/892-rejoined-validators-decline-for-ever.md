@@ -10,6 +10,6 @@ still waits for the end of its round often gets the next one's certificate first
 **Fix.** Only a skip of two or more rounds restarts the count. The node would have entered the round after a single skip within 100 ms anyway, so
 an absent validator's certificate gains nothing from it. Counting across any skip was rejected, because that is bug 872.
 
-**Test.** `test_bug_892_*` in `crates/replica/tests/protocol/operator_commands.rs`, seen to fail. A scripted restart of 24 simulated validators passed without the fix, and was dropped.
+**Test.** `test_bug_892_*` in `crates/protocol/replica/tests/protocol/operator_commands.rs`, seen to fail. A scripted restart of 24 simulated validators passed without the fix, and was dropped.
 
 **Cost.** None.

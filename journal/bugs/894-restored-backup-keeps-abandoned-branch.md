@@ -20,4 +20,4 @@ Refusing at all those heights was rejected by argument: it would stop every clie
 
 **Limits.** A gap that closes on an archived block is not compared with it, so that backfill never waits for the store.
 
-**Tests.** `test_bug_894_*` in `crates/storage/tests/ledger/history.rs` and `testing/regressions`.
+**Tests.** `test_bug_894_*` in `crates/storage/storage/tests/ledger/history.rs` and `testing/regressions`.

@@ -12,5 +12,5 @@ A model tester found it on a615e57, in the fix of bug 888.
 
 **Cost.** A node whose catalog is newer than all its blocks waits for its store before it installs a state.
 
-**Tests.** `test_bug_895_*` in `crates/storage/tests/ledger/history.rs` and `testing/regressions`. The state sync cases of the latter failed in 1 of 4 runs,
+**Tests.** `test_bug_895_*` in `crates/storage/storage/tests/ledger/history.rs` and `testing/system/archive/test_false_history_in_catalog.py`. The state sync cases of the latter failed in 1 of 4 runs,
 because block sync reached the false segment first, and stopped the node with the other message. Their true validators now prune block 1, which leaves only the state sync.

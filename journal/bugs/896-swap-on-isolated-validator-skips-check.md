@@ -9,6 +9,6 @@ Both also skipped the check whenever the current prevotes had two results, as wi
 
 **Fix.** The admin status has the assessment of `/v1/halt`, and both paths share one check. It is skipped only if the chain has stopped, or if the swap moves no stake.
 
-**Test.** `test_bug_896_swap_through_the_socket_of_an_isolated_validator_is_refused`.
+**Test.** `test_swap_through_the_socket_of_an_isolated_validator_is_refused`.
 
 **Cost.** A swap to another implementation on a syncing, stalled or isolated node needs `--allow-no-quorum`, also if the network has in fact halted.

@@ -16,6 +16,6 @@ Backfill suspends a peer whose block fails it and asks the next. It now does so 
 The other users of a certificate were read. Block sync and `audit` verify under their own tip. Backfill of stored blocks and the archive's import match the child, and a volume
 is adopted on a certificate alone only without former keys. The state sync's probe selects only between block sync and a download. Y12 reports a conflict and stores no block.
 
-**Test.** `testing/regressions/test_bug_897_*.py`, and `test_bug_897_*` in `crates/storage/tests/ledger/pruned_payments.rs` for a restart.
+**Test.** `testing/system/sync/test_blocks_of_former_keys.py`, and `test_bug_897_*` in `crates/storage/storage/tests/ledger/pruned_payments.rs` for a restart.
 
 **Cost.** Four more postings for each pruned block: about 50 bytes, or 90 MB a day with 50 ms blocks (computed). Backfill reads a block's child up to twice more (not timed).

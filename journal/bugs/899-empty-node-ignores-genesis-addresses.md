@@ -8,4 +8,4 @@ A model tester found it on a615e57. The fault model listed it as a limit.
 
 **Cost.** One more handshake for each failed dial of such an address.
 
-**Test.** `test_bug_899_*` in `testing/regressions`.
+**Test.** `testing/system/sync/test_sync_from_genesis_addresses.py`.

@@ -10,6 +10,6 @@ A first version waited for the confirmation to fail. That recorded a conflict wi
 
 Checking every checkpoint before the first range was rejected, because it would delay a resumed audit by a read for each.
 
-**Test.** `testing/regressions/test_bug_900_*.py`, and `test_bug_900_*` in `crates/cli/tests/operations/audit_ranges.rs`.
+**Test.** `testing/system/audit/test_audit_start_checkpoint.py`, and `test_bug_900_*` in `crates/cli/tests/operations/audit_ranges.rs`.
 
 **Cost.** The range before a skipped checkpoint is executed twice.

@@ -10,4 +10,4 @@ A model tester found it on a615e57.
 
 **Cost.** A false history that also has a damaged transition makes the node wait, with warnings, instead of stopping.
 
-**Test.** `test_bug_901_*` in `testing/regressions`.
+**Test.** `testing/system/storage/test_damaged_membership_transition.py`.

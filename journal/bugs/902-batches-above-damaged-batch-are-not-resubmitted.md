@@ -9,6 +9,6 @@ each only once the lane had passed its sequence number.
 
 **Fix.** The lane keeps the parent of each lost batch (C30). Resubmitting every detached batch at the first seal was rejected by argument: it duplicates a whole backlog if the old branch wins.
 
-**Test.** `test_bug_902_*` in `crates/mempool/tests/lost_batches.rs`, seen to fail.
+**Test.** `test_bug_902_*` in `crates/protocol/mempool/tests/lost_batches.rs`, seen to fail.
 
 **Cost.** 80 bytes per lost batch. A restart forgets those parents, and clients then resend.

@@ -12,7 +12,7 @@ A model tester found it in the fix of bug 880. With one listed node down `pay` e
 | Scan after one node's refusal | Rejected by reasoning: a pruned node that is listed before an archive node would turn two entries into a download of every later block |
 | **Scan once every available node has refused** | Chosen |
 
-**Test.** `testing/regressions/test_bug_903_*`.
+**Test.** `testing/system/payments/test_pay_on_pruned_chain.py`.
 
 **Cost.** If a sender's last entry is pruned at every available node, a new batch downloads the receipts of each block since its bound, once (counted by the test).
 A client keeps its latest scan in memory, up to the limit of K30 (not measured).

@@ -9,6 +9,6 @@ They are not cached, because the hash does not commit to the result. With the re
 
 **Option not taken.** Without a record, dropping the hash chain within 2,048 blocks too. It shows that the stored history contains the trusted block, and needs one node.
 
-**Tests.** `test_bug_904_*` in `crates/api/tests/api/client_former_keys.rs` and in `testing/regressions`.
+**Tests.** `test_bug_904_*` in `crates/node/api/tests/api/client_former_keys.rs` and in `testing/system/light_client/test_trusted_header_of_replaced_keys.py`.
 
 **Cost.** None.

@@ -9,6 +9,6 @@ A model tester found it. One of three listed nodes answered each statement reque
 **Options not taken** (neither was built). A round robin gives the faulty node every third page. Marking the node as slow (K9) would also move submissions
 away from a correct node whose archive store shortens a page.
 
-**Test.** `testing/regressions/test_bug_905_*`, for the command and the SDK.
+**Test.** `testing/system/clients/test_short_statement_pages.py`, for the command and the SDK.
 
 **Cost.** A faulty node still gets one page every 10 s. If every node takes over 750 ms for a page, the pages are spread over the nodes.

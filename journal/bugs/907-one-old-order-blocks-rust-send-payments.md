@@ -7,6 +7,6 @@ A model tester found it. `send_payments` of three orders returned `Unknown` for 
 **Fix.** The lookup records which nodes lack each payment's history. Payments with the same missing nodes then take steps 4 and 5 of K17 together, and apart from the others,
 so an old bound no longer extends the statement that they need. The legs of a group stay together. A signing still needs every node's denial.
 
-**Test.** `test_bug_907_*` in `crates/api/tests/api/client_creation_time.rs`, with a pruned node alone and beside an archive node.
+**Test.** `test_bug_907_*` in `crates/node/api/tests/api/client_creation_time.rs`, with a pruned node alone and beside an archive node.
 
 **Cost.** None for a batch whose payments all have their history.

@@ -8,6 +8,6 @@ and `pay` on a chain that began with rule version 1 took 24 s.
 **Fix.** All three read concurrently. For an expired group the Rust client reads only the first sender's statement, because a group is atomic.
 The other legs are unknown unless the lookup, which precedes it, has found their result.
 
-**Tests.** `testing/regressions/test_bug_908_*`. The SDK's loop has no test of its concurrency.
+**Tests.** `testing/system/clients/test_statement_reads_of_expired_group.py`. The SDK's loop has no test of its concurrency.
 
 **Cost.** If every listed node hides a later sender's cancel, an expired group is now unknown instead of cancelled.

@@ -1,5 +1,7 @@
 # Bug 910: a standby that reaches no validator keeps the signer
 
+**Resolved by the [spare](../spare-as-observer.md).** The signer serves the assigned node. The timer moves it from a node that reaches no quorum only to one that does (G16). The rest describes the standby of c2c08686.
+
 A model tester found it in a random fault run. It is also in 04284e4. The primary restarted, and an isolated standby took the signer.
 The primary was then refused as busy, and the chain halted until the standby was stopped.
 

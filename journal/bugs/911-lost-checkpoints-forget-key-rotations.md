@@ -15,4 +15,4 @@ A model tester found it on a615e57. 04284e4 has it too.
 **Second fix.** A peer that relayed the true transition's hash could still supply a state or blocks of former keys below it, after which the node needed an empty directory.
 The node now verifies the hash chain from the transition downwards before it stores anything ([bug 1000](1000-damaged-node-waits-for-own-header.md)).
 
-**Test.** `test_bug_911_*` in `testing/regressions` and `crates/sync/tests/sync/conflicts.rs`.
+**Test.** `test_bug_911_*` in `testing/system/sync/test_key_rotations_after_checkpoint_loss.py` and `crates/node/sync/tests/sync/conflicts.rs`.

@@ -30,7 +30,7 @@ and the node's own clocks are no longer read. Bisection finds the long intervals
 
 **Limits.** Each jump shortens the day by at most 60 s. A quorum's clocks that all run fast shorten it in proportion.
 
-**Test.** `testing/regressions/test_bug_912_*.py`, and `test_bug_912_*` in `crates/storage/tests/ledger/pruned_payments.rs`. With only the first fix, both tests of a synced node paid the order again.
+**Test.** `testing/system/payments/test_orders_across_clock_jump.py`, and `test_bug_912_*` in `crates/storage/storage/tests/ledger/pruned_payments.rs`. With only the first fix, both tests of a synced node paid the order again.
 
 **Cost** (by reasoning, not measured). After a halt, a node keeps the ids from before it, and a joiner fetches them: never more than a day's load. A joiner that cannot get them refuses payments until the chain has run for a day,
 as it does without a halt. The first evaluation after a start reads about 3,000 block times, and later ones two for each minute.

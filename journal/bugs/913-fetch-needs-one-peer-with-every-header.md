@@ -9,6 +9,6 @@ The simulator found it with damaged batches, in seed 100,011,191. It has not bee
 **Fix.** The headers are kept while the target is the same, because a new search would only fetch them again. Counting a partial reply as complete was rejected:
 a peer that sends one header at a time would keep the fetch to itself.
 
-**Test.** `test_bug_913_*` in `crates/replica/tests/protocol/lost_backlogs.rs` and that seed, both seen to fail.
+**Test.** `test_bug_913_*` in `crates/protocol/replica/tests/protocol/lost_backlogs.rs` and that seed, both seen to fail.
 
 **Cost.** 40 bytes per fetch.

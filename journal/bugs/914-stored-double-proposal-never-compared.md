@@ -12,6 +12,6 @@ Keeping acknowledged proposals of an unknown schedule was rejected by argument: 
 
 **Limit.** A proposer can still displace its own proposals, as the fault model says. At a witness that is behind, that includes a complete pair (by reading).
 
-**Test.** `test_bug_914_*` in `crates/replica/tests/protocol/double_proposals.rs`. The original first case records the evidence, once its set-up no longer waits for the delivered state.
+**Test.** `test_bug_914_*` in `crates/protocol/replica/tests/protocol/double_proposals.rs`. The original first case records the evidence, once its set-up no longer waits for the delivered state.
 
 **Cost.** While a validator is absent, lost proposals stay undelivered. A restart then sends up to 1,024 of them to each validator again, 8 per second. Not timed.

@@ -9,6 +9,6 @@ A gap sets `payment_ids_missing`, becomes a `problem` after a minute, and alerts
 
 Indexing during a volume's verification was rejected: that runs once, so it would not repair a run that is damaged later.
 
-**Test.** `testing/regressions/test_bug_915_*.py`, and `deploy/alerts-test.yml`.
+**Test.** `testing/system/archive/test_payments_after_disk_replacement.py`, and `deploy/alerts-test.yml`.
 
 **Cost.** A replaced node reads the last day's packs once more, at `bytes_per_second` (not timed).

@@ -6,6 +6,6 @@ A model tester found it. `transfer --receipt` ignored SIGINT while it waited for
 
 **Fix.** Those waits use `run_until_interrupt` too, and one signal ends all of them. The outcome is still printed. A proof that was not saved gives exit status 4, as after a timeout.
 
-**Test.** `testing/regressions/test_bug_916_*`.
+**Test.** `testing/system/clients/test_signal_after_outcome.py`.
 
 **Cost.** None.

@@ -10,6 +10,6 @@ A model tester reproduced them on a615e57.
 | An auditor under another user could not read a directory store | The node's umask | New objects get the group's access of a set-group-ID directory. Copying any directory's mode was rejected: the usual 0755 would publish every payment |
 | `node check` passed a store that answers 403 | It sent no request | It lists the catalogs. A denial fails, and an outage warns, because a node starts in one. It does not test a write |
 
-**Test.** `testing/regressions/test_bug_917_*.py`, and `test_bug_917_*` in `crates/cli/tests/operations/audit_ranges.rs`.
+**Test.** `testing/system/archive/test_store_access.py`, and `test_bug_917_*` in `crates/cli/tests/operations/audit_ranges.rs`.
 
 **Cost.** `node check` waits up to 20 s for a silent store. Each upload to a directory reads that directory's mode.

@@ -8,6 +8,6 @@ The simulator found it with damaged batches, in seed 100,025,904 with the fix of
 
 **Fix.** The owner resubmits such a batch with `ResubmitBatches`, and keeps it as other validators do (C26).
 
-**Test.** `test_bug_918_*` in `crates/replica/tests/protocol/lost_backlogs.rs`, seen to fail.
+**Test.** `test_bug_918_*` in `crates/protocol/replica/tests/protocol/lost_backlogs.rs`, seen to fail.
 
 **Cost.** A batch that was in fact orphaned stays on the owner's disk until its segment is pruned. Not measured.

@@ -1,5 +1,8 @@
 # Bug 919: a faulty proposer keeps all restarted validators declining
 
+**Closed by the [restart manifest](../restart-manifest.md).** No permit lets a quorum rejoin (F10), so the idle-round counter is gone.
+The text below describes the earlier design, whose rules F5 to F8 and tests are gone.
+
 The simulator found it in seed 100,034,017 with the fix of bug 893. It has not been shown on real processes.
 
 **How it showed.** All validators restarted at height 1. Only a Byzantine one proposed, to 79% of the stake, without a validator that Q2 needed. No block followed in 180 rounds (simulated).
@@ -27,6 +30,6 @@ A fix must therefore propose in rounds that a real dispute produces too. It woul
 | Propose if a needed voter prevoted `nil` without knowing the proposal | The same. That voter then knows it, and looks slow |
 | Propose after `k` rotations of disputes | A real dispute outlasts any `k`, and its rounds are replayed after the rejoin |
 
-**Test.** `test_bug_919_*` in `crates/replica/tests/protocol/operator_commands.rs`: one was seen to fail without the fix, and one is the expected failure.
+**Test.** `test_bug_919_*` in `crates/protocol/replica/tests/protocol/operator_commands.rs`: one was seen to fail without the fix, and one is the expected failure.
 
 **Cost.** At most 9 bytes in the signing record (counted).

@@ -1,5 +1,7 @@
 # Bug 920: a pending change is recorded after a validator that it needs has failed
 
+**Closed in version 4.** Voters check [signatures of readiness](../staged-changes.md) from the block. A validator can still fail just after it has signed, which is in the fault model. The tests are in `testing/system/governance`. The rest of this file describes c2c08686.
+
 **Open in part.** A model tester judged this limit of the fault model fixable.
 
 **How it showed.** `--min-implementations=4` was submitted during a dispute, and the 7% validator then crashed. Once the dispute ended, the chain halted again.

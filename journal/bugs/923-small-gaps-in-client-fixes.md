@@ -1,6 +1,6 @@
 # Bug 923: three gaps in the fixes of bugs 916, 883 and 906
 
-**Partly open.** A model tester found them. None gives a false outcome.
+A model tester found them. None gives a false outcome.
 
 | How it showed | Cause | Fix |
 |---|---|---|
@@ -18,6 +18,8 @@ The options were compared by reasoning, and none was built:
 | The editing machine finds the row's rejection in the blocks, and closes it | A journal that is only stale would then cancel another machine's added rows, instead of stopping |
 | The removal records the row's fields without closing it, and the next edit closes it | It looks sound, but needs a new kind of marker and a key for a run that pays nothing |
 
-**Tests.** `-k bug_923` in `testing/regressions`. That of the open case is an expected failure.
+**Tests.** `-k bug_923` in `testing/system/clients/test_client_errors.py`. That of the open case is an expected failure.
 
 **Cost.** If the lookup takes over half of the timeout, a repeated post is signed again, which needs the key. Not measured.
+
+**Since rule version 4** `pay` has no journal, so the open case and its test are gone.

@@ -6,6 +6,6 @@ A model tester found it on 1853e05. An isolated validator admitted a retry whose
 
 **Fix.** Under every rule version, a node admits a unique body only once it has reached its `unused_through`.
 
-**Test.** `test_bug_924_*` in `crates/api/tests/api/units.rs`.
+**Test.** `test_bug_924_*` in `crates/node/api/tests/api/units.rs`.
 
 **Cost.** A lagging node waits, and then answers `height_not_reached` (not measured).

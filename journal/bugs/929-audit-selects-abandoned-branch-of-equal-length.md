@@ -14,4 +14,4 @@ A model tester found it in the fixes of bugs 809 and 900.
 
 **Limits.** Without a node or a trusted header above the fork, nothing identifies the kept branch, and the audit follows the longest. So it does while the store has no segment of the kept branch.
 
-**Test.** `testing/regressions/test_bug_929_*.py`.
+**Test.** `testing/system/audit/test_audit_branch_selection.py`.

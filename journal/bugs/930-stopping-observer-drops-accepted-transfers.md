@@ -6,6 +6,6 @@ A model tester found it: 7 of 8 stops of an observer under load lost `pending` t
 
 **Fix.** Only a validator stops forwarding. No other option was tried.
 
-**Test.** `test_bug_930_*` in `crates/replica/tests/protocol/forward_limits.rs`.
+**Test.** `test_bug_930_*` in `crates/protocol/replica/tests/protocol/forward_limits.rs`.
 
 **Cost.** None expected (not measured). The handover still ends after 3 s, which allows one repetition of an unanswered forward.

@@ -14,4 +14,4 @@ A model tester found it. The first cause came with the fix of bug 911. 04284e4 h
 
 **Second fix.** Nodes still waited for each other if their trusted headers differed, or if the block of that header was damaged. The fix of [bug 1000](1000-damaged-node-waits-for-own-header.md) covers both.
 
-**Test.** `testing/regressions/test_bug_931_*.py`.
+**Test.** `testing/system/storage/test_mutual_repair.py`.

@@ -10,4 +10,4 @@ A model tester found it in the fix of bug 917.
 
 **Cost.** One request fewer (counted).
 
-**Test.** `test_bug_932_*` in `testing/regressions`.
+**Test.** `testing/system/archive/test_store_access.py`.

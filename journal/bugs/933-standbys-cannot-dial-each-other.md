@@ -15,7 +15,7 @@ A model tester found it with bug 925. It is also in 04284e4. After three primari
 
 **Upgrade.** The two records belong to wire version 4, which is unreleased. 04284e4 has version 3 and has no session with it in any case (bug 860).
 
-**Test.** `test_bug_933_*` in `testing/regressions` and `crates/network`.
+**Test.** `test_bug_933_*` in `testing/regressions` and `crates/node/network`.
 
 **Cost** (counted). For each missing validator, at most one query of 41 bytes, one answer and two dials per second. Nothing in a full mesh.
 

@@ -10,4 +10,4 @@ A model tester found it in the fix of bug 915.
 
 **Cost.** Its alert also fires for a node that has not caught up for ten minutes (not measured).
 
-**Test.** `test_bug_934_*` in `testing/regressions`.
+**Test.** `testing/system/archive/test_payments_after_disk_replacement.py`.

@@ -12,4 +12,4 @@ A model tester found it in the fixes of bugs 801, 877 and 894.
 
 **Cost.** One header request for each height between the two, 8 at a time, until a third of the stake confirms the block or the chain is complete (counted). The node serves nothing meanwhile.
 
-**Test.** `test_bug_935_*` in `testing/regressions` and `crates/sync/tests/sync/conflicts.rs`.
+**Test.** `test_bug_935_*` in `testing/system/sync/test_stored_history_linked_by_one_peer.py` and `crates/node/sync/tests/sync/conflicts.rs`.

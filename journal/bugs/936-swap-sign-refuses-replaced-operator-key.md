@@ -7,4 +7,4 @@ A model tester found it on 63476180. A validator of genesis could never prepare 
 **Fix.** Both commands share the check and the option, which the error names. Offline, a revoked key cannot be detected, so `swap sign` still signs with one.
 It now names the command that checks the file at a node. Accepting every key was rejected: a wrong one would show only during a halt.
 
-**Test.** `test_bug_936_*` in `testing/regressions`. **Cost.** None.
+**Test.** `testing/system/governance/test_swap_with_replaced_operator_key.py`. **Cost.** None.

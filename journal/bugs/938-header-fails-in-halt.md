@@ -8,6 +8,6 @@ A model tester found it on 63476180. A rotated validator with 62% of the stake a
 Skipping the barrier always was rejected, because a partitioned node's header would then pass for the latest on a live chain.
 `verify` and `audit` still refuse on such a machine, because their result depends on a current header. They name `--trusted-header`, which `header` now supplies.
 
-**Test.** `test_bug_938_*` in `testing/regressions`.
+**Test.** `testing/system/audit/test_header_command_in_halt.py`.
 
 **Cost** (counted). In such a halt the output follows `--timeout`. If no node answers, the error takes up to 2 s longer.

@@ -6,6 +6,6 @@ A model tester found it on 63476180. After a replaced disk, the command exited w
 
 **Fix.** While the node may be behind, the command waits for a membership that has both keys. Each block renews the timeout.
 
-**Test.** `test_bug_939_*` in `testing/regressions`, for both keys.
+**Test.** `testing/system/governance/test_rejoin_with_replaced_key.py`, for both keys.
 
 **Cost** (counted). On a node that is behind or reaches no supermajority, a wrong key is reported after two minutes without a block, instead of at once.

@@ -1,5 +1,7 @@
 # Bug 940: a standby's trusted header expires while it waits
 
+**Resolved by the [spare](../spare-as-observer.md).** A spare checks its header at its start, like any observer, and then follows the chain. The rest describes the standby of c2c08686.
+
 A model tester found it. The pruned case is also in 04284e4.
 
 **How it showed.** After a plain restart of the primary, the standby kept the signer without a replica, because the peers had pruned its `trusted_header`. The chain halted. With a header of over 14 days, the standby exited at the failover.

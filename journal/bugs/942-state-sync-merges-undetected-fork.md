@@ -1,5 +1,7 @@
 # Bug 942: a state sync moves a node to the other branch of a fork, without a report
 
+**Fixed** under rule version 4 by the [accumulator](../accumulator.md). A peer must prove that the synced state descends from the stored block. The test is `testing/system/recovery/test_state_sync_across_fork.py`. The rest of this file describes the earlier state.
+
 A model tester found it. The fork itself exceeds P1: 93% of the stake was restored and rejoined.
 
 **How it showed.** The one validator of the longer branch had archived the fork's heights. The others installed its state, lost a confirmed order, and paid one of its orders again.

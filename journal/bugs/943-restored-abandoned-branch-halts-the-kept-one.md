@@ -1,5 +1,8 @@
 # Bug 943: a restored backup of a longer abandoned branch halts the kept chain
 
+**Closed by the [restart manifest](../restart-manifest.md).** Votes of a discarded branch are invalid in the new incarnation (F5).
+The text below describes the earlier design, whose rules F5 to F8 and tests are gone.
+
 **Open in part.** The model-written test of bug 894 showed it. After the fork procedure, one validator was restored from a backup above the kept branch's height, and no block followed.
 
 **Causes.**
@@ -10,7 +13,7 @@
 **Fix.** A start ignores the votes of stored certificates that may be abandoned, and a node compares no proposal beside a block until a new block has extended its head (F6).
 Ignoring such votes and evidence at their receivers was rejected by argument: it would disable C19 and P5 until the kept branch reaches `resolved_fork_height`.
 
-**Test.** `test_bug_894_and_943_*` in `testing/regressions`, seen to fail for each cause, and `test_bug_943_*` in `crates/replica/tests/protocol/double_proposals.rs`.
+**Test.** `test_bug_894_and_943_*` in `testing/regressions`, seen to fail for each cause, and `test_bug_943_*` in `crates/protocol/replica/tests/protocol/double_proposals.rs`.
 
 **Cost** (not measured). Below `resolved_fork_height`, a restarted node finds no double proposal in its stored blocks until its first new block.
 

@@ -19,7 +19,7 @@ Such an observer now passes barriers with relayed statements (L7).
 A direct answer is fresh because its connection is authenticated. A relayed one needs a nonce that the relay cannot predict.
 A statement does not show that its signer recovers from an old record, so a validator withholds it from a barrier until it is active.
 
-**Test.** `test_bug_944_*` in `testing/regressions` and `crates/replica`.
+**Test.** `test_bug_944_*` in `testing/system/observers/test_submission_through_relayed_observer.py` and `crates/protocol/replica`.
 
 **Cost.** Such an observer refuses submissions until one block after its recovery (not measured). 368 reads of 16 clients through one relay took 0.80 s at the median and at most 1.17 s, and none failed or was stale (measured once, over loopback, on a loaded machine).
 Some timed out if two observers depended on one validator ([bug 977](977-two-observers-of-one-relay-time-out.md)).

@@ -12,4 +12,4 @@ A model tester found it in the fixes of bugs 895 and 897.
 
 **Cost.** Two directory syncs at each start (counted). A node that loses all blocks and checkpoints fetches the last day's payment ids again, as after a replaced disk.
 
-**Test.** `testing/regressions/test_bug_946_*.py`.
+**Test.** `testing/system/sync/test_indexes_of_false_history.py`.

@@ -7,6 +7,6 @@ A model tester found it on 63476180, in the fix of [bug 899](899-empty-node-igno
 **Fix.** The sessions no longer matter (N18). A node skips only the key that it has seen replaced at that address.
 A threshold of connected stake was rejected, because the stale validators can hold any share of an old membership.
 
-**Test.** `test_bug_948_*` in `testing/regressions`.
+**Test.** `testing/system/sync/test_sync_with_stale_validator.py`.
 
 **Cost** (counted). Up to one unserved session for each address that answers with an unknown key, within `max_unknown_peers`.

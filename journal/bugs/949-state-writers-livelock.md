@@ -7,6 +7,6 @@ A model-run test, `racing_clients_never_lower_the_stored_header`, failed once on
 **Fix.** In both libraries an interrupted writer waits a random time that grows with the duration of its attempt, or until the stored head changes. All calls of a client share that backoff.
 A lock was not an option, because a suspended holder would stop the others (bug 511).
 
-**Test.** `testing/regressions/test_bug_949_*`. Both cases failed without the fix.
+**Test.** `testing/system/clients/test_concurrent_state_writers.py`. Both cases failed without the fix.
 
 **Cost** (by reasoning). If the interrupting writer dies before its last rename, the other one waits for its backoff, at most 10 s.

@@ -11,6 +11,6 @@ A model tester found it. It is also in 04284e4.
 
 **Options.** A refusal would keep an operator from swapping a validator that cannot catch up, so the declaration is still sent.
 
-**Test.** `testing/regressions/test_bug_950_*`. Both cases failed without the fix.
+**Test.** `testing/system/governance/test_swap_on_lagging_validator.py`. Both cases failed without the fix.
 
 **Cost** (counted). A swap on a restarted validator that reaches no supermajority exits with 3 after 10 s, also if it takes effect later.

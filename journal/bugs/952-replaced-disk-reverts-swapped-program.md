@@ -1,5 +1,8 @@
 # Bug 952: a replaced disk brings back the executor that `swap --program` replaced
 
+**Fixed** by [a replacement of the mechanism](../executor-programs-and-health.md). Only the configuration names programs. `testing/system/governance/test_executor_programs.py` has the scenario.
+The rest of this page describes c2c08686.
+
 **Open.** A model tester read it in 63476180, and the test reproduces it. The restore of an older backup has the same cause.
 
 **Cause.** Both copies of `programs.json` are in the data directory, and no peer knows a node's programs.

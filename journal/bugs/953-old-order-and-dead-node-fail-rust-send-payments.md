@@ -7,7 +7,7 @@ A model tester found it. It is a remaining case of [bug 907](907-one-old-order-b
 **Fix.** It falls back once every available node has refused, with the function that [bug 903](903-pay-fails-on-pruned-upgraded-chain.md) uses for a past balance.
 A shorter timeout with a fallback after any error was rejected by reasoning: on a slow link a recent order would get a bound of 0, which `pay` keeps in its journal.
 
-**Test.** `test_bug_953_*` in `crates/api/tests/api/client_creation_time.rs`. It timed out without the fix.
+**Test.** `test_bug_953_*` in `crates/node/api/tests/api/client_creation_time.rs`. It timed out without the fix.
 
 **Cost.** None. The old order's lookup still waits for the node that is down, so in a call of up to 16 orders the others are sent in the last 2 s (K28).
 

@@ -1,5 +1,7 @@
 # Bug 955: a waiting change is recorded as soon as the needed validator reconnects
 
+**Fixed in version 4.** Only a node that has caught up [signs its readiness](../staged-changes.md). The tests are in `testing/system/governance`. The rest of this file describes c2c08686.
+
 A model tester found it in the fix of [bug 920](920-pending-change-recorded-after-a-failure.md).
 
 **How it showed.** The validator returned 300 blocks behind on a slow disk, and the chain halted for 38 s. With a wrong clock, it stayed halted.

@@ -1,5 +1,7 @@
 # Bug 957: a change stays behind a waiting one, even if it is submitted again
 
+**Fixed in version 4.** No change waits in the pool, and a later one [supersedes the staged one](../staged-changes.md). The tests are in `testing/system/governance`. The rest of this file describes c2c08686.
+
 **Open in part.** A model tester found it in the fix of [bug 920](920-pending-change-recorded-after-a-failure.md).
 
 **How it showed.** The replacement of an operator key and then `--min-implementations=4` were submitted in a halt, and a validator failed. No `submit` could record the replacement.

@@ -8,6 +8,6 @@ A model tester found it in the fix of [bug 703](703-swap-lowers-halt-margin.md).
 
 **Fix.** The revert adds the declarations that the command has sent to that node's report.
 
-**Test.** `test_bug_960_*` in `testing/regressions`.
+**Test.** `testing/system/governance/test_swap_revert_with_stale_node.py`.
 
 **Cost** (counted). No additional request.

@@ -1,4 +1,6 @@
-# Bug 961 (open): a former primary exits at the failback after key rotations
+# Bug 961: a former primary exits at the failback after key rotations
+
+**Resolved by the [spare](../spare-as-observer.md).** A former primary follows the chain as an observer, so its ledger does not age. **The case of an old backup is fixed by the [accumulator](../../spec/ancestry.md):** a peer proves that the backup's newest block is an ancestor of the synced state (Y11). That needed no further code, only its test, `test_node_votes_from_a_backup_that_precedes_*` in `testing/system/recovery/test_ancestry_after_pruning.py`. A backup from before rule version 4 has no such proof, and is in the fault model. The rest describes the standby of c2c08686.
 
 A model tester suspected it from the code, and a model-written test showed it (1 run; the control without rotations passed).
 

@@ -10,6 +10,6 @@ A model tester suspected it from the code. In a model-written script, 2 of 40 `p
 
 **Limit.** Up to 32 batches leave every 0.25 s (bug 1016), and only while the node has peers. It logs a warning if it stops with unsent transactions.
 
-**Test.** `test_bug_962_*` in `crates/replica/tests/protocol/forwarding.rs`. It failed without the fix.
+**Test.** `test_bug_962_*` in `crates/protocol/replica/tests/protocol/forwarding.rs`. It failed without the fix.
 
 **Cost** (not measured). A transaction that another validator forwarded can be sealed twice, as after any missed deadline.

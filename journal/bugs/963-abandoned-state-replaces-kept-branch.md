@@ -1,5 +1,8 @@
 # Bug 963: validators install the state of a fork's abandoned branch, and lose confirmed payments
 
+**Closed by the [restart manifest](../restart-manifest.md).** A node runs only on the manifest's base or its descendants (F9).
+The text below describes the earlier design, whose rules F5 to F8 and tests are gone.
+
 A model tester found it on ad3e0e24, in the fixes of bugs 894 and 943.
 
 **How it showed.** After the fork procedure kept the shorter branch, an observer or a restored validator offered a state of the abandoned one. During a halt the validators installed it, or exited.
@@ -29,4 +32,4 @@ Lagging validators whose head a smaller holder has pruned need an empty `data_di
 The rule for emptied nodes would halt a restore of all validators, in which the others must sync from the one with the newest backup.
 Bugs [1081](1081-disk-loss-below-fork-height-halts.md) and [1083](1083-slow-clock-accepts-abandoned-branch.md) changed the rule for emptied nodes, and the latter names a further open case.
 
-**Tests.** `test_bug_963_*` in `testing/regressions` and `crates/replica/src/block_sync/tests.rs`.
+**Tests.** `test_bug_963_*` in `testing/regressions` and `crates/protocol/replica/src/block_sync/tests.rs`.

@@ -14,3 +14,5 @@ Exempting the routes of `swap` from F5 was rejected by argument: the command wou
 **Limits.** An observer gets no F1 messages, so one that starts in such a halt answers only after the next block.
 
 **Test.** `testing/regressions/test_bug_964_*.py`.
+
+**Since rule version 4** the process tests are `test_swap_ends_a_dispute_after_a_restart_*` in `testing/system/recovery`.

@@ -10,4 +10,4 @@ A model tester found it in the fix of bug 929.
 
 **Cost.** At most one timeout of 10 s for each such step (counted).
 
-**Test.** `testing/regressions/test_bug_965_*.py`.
+**Test.** `testing/system/audit/test_audit_branch_selection_with_pruning_nodes.py`.

@@ -11,4 +11,4 @@ And a node that waited for that transition served its blocks only if the transit
 
 **Cost** (counted). While a node waits without that block, it reads the stored transitions at each retry.
 
-**Test.** `testing/regressions/test_bug_967_*.py`.
+**Test.** `testing/system/storage/test_mutual_repair_after_rotation.py`.

@@ -7,4 +7,4 @@ A model tester found this regression from the fix of [bug 954](954-stale-node-hi
 
 **Fix.** The relayed barriers of [bug 944](944-observer-of-one-validator-refuses-submissions.md), which has the options and the cost. `pay` needed no change.
 
-**Test.** `testing/regressions/test_bug_969_*`. All three cases failed with programs from before that fix.
+**Test.** `testing/system/observers/test_pay_through_relayed_observer.py`. All three cases failed with programs from before that fix.

@@ -1,5 +1,7 @@
 # Bug 973: a standby votes despite a wrong trusted header
 
+**Resolved by the [spare](../spare-as-observer.md).** No node replaces its `trusted_header` by the signer's. The rest describes the standby of c2c08686.
+
 A model tester found it. The fix of bug 940 caused it.
 
 **How it showed.** A standby whose `trusted_header` was not in the chain voted after the failover, although its peers stored another block at that height.
@@ -17,3 +19,5 @@ It has no fix that keeps bug 940 fixed: once a height is pruned everywhere, a ri
 **Test.** `testing/regressions/test_bug_973_*`. It failed without the fix.
 
 **Cost** (counted). One request to each peer at a failover that uses the signer's header, which takes 2 s if a peer does not answer.
+
+**Since rule version 4** the process tests are `test_spare_with_a_wrong_trusted_header_*` in `testing/system/failover`.

@@ -12,6 +12,6 @@ The first version of that wait exited with 1 ("needs no rejoin") if the signer r
 
 **Options** (by reasoning). Requiring a third of the stake among the peers is not enough for a swap, because the reported network height ignores a higher peer with less than a third.
 
-**Test.** `testing/regressions/test_bug_974_*`. Both cases failed without the fix.
+**Test.** `testing/system/governance/test_swap_confirmation_with_stale_peer.py`. Both cases failed without the fix.
 
 **Cost** (counted). A swap on a validator that still needs `node rejoin` exits with 3 after 10 s, also if it takes effect later.

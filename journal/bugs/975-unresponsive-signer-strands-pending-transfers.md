@@ -14,6 +14,6 @@ After a failed signature it also forwards to avoided lanes, starting with the on
 
 **Limit.** That of bug 962: one batch leaves every 0.25 s.
 
-**Test.** `test_bug_975_*` in `testing/regressions` and `crates/replica/tests/protocol/forwarding.rs`. Both failed without the fix.
+**Test.** `test_bug_975_*` in `testing/system/failover/test_transfers_with_unresponsive_signer.py` and `crates/protocol/replica/tests/protocol/forwarding.rs`. Both failed without the fix.
 
 **Cost** (not measured). A validator reports its signer as unavailable after 2 s without a reply, instead of 4 s.

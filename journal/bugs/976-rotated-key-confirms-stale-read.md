@@ -8,6 +8,6 @@ A model tester found it. The stale read is also in 04284e4.
 
 **Fix** (L3). A membership change removes the answers of replaced keys from every open barrier, including the node's own. The barrier then asks the new key.
 
-**Test.** `testing/regressions/test_bug_976_*`. Both cases with the trigger failed without the fix.
+**Test.** `testing/system/consensus/test_read_barrier_with_former_key.py`. Both cases with the trigger failed without the fix.
 
 **Cost** (counted). A read that is open during a rotation waits for a repeated query, or is refused if the new key is not connected yet.

@@ -15,6 +15,6 @@ A model tester found it. No answer is wrong.
 
 **Limit** (counted). Above eight reading observers of one validator, each waits longer, and from about 16 their reads time out.
 
-**Tests.** `testing/regressions/test_bug_977_*` had 11 refusals in 20 reads without the fix. `crates/replica/src/recovery/tests.rs` checks the rates.
+**Tests.** `testing/system/observers/test_two_observers_of_one_relay.py` had 11 refusals in 20 reads without the fix. `crates/protocol/replica/src/recovery/tests.rs` checks the rates.
 
 **Cost** (counted). Every validator signs once per second for each such observer that is reading, up to eight times per relaying validator instead of once.

@@ -18,5 +18,7 @@ the height before its prevote deadline. It is also lagging, and so gives up its 
 | It votes for the certified result | It would attest a result that it has not computed, on which S2 rests |
 | It proposes although it lags | It enters each height late, so each of its turns delays a block |
 
+The fix of [bug 979](979-withheld-lane-keeps-a-validator-from-voting.md) does not apply: this validator has the batches, and lacks only the time.
+
 **Tests.** In `testing/simulator/tests/regressions.rs`, `test_bug_978_*` is expected to fail, and did in 26 of 32 schedules.
 `slow_validator_votes_during_a_flood_once_the_quorum_needs_it` passes: rounds then wait for the validator (C15), as P4 requires.

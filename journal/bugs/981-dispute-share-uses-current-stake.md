@@ -6,6 +6,6 @@ A model tester found it. `status` showed 163.2% for a result. The page had the s
 
 **Fix.** They use the total of the result's own evaluation, as `dispute` does.
 
-**Test.** `testing/regressions/test_bug_981_*`. Without the fix it failed for both, and the page showed 100% against 25%.
+**Test.** `testing/system/executors/test_dispute_shares_after_removal.py`. Without the fix it failed for both, and the page showed 100% against 25%.
 
 **Cost.** None.

@@ -10,6 +10,6 @@ A model tester found it, after a fork whose branches had different memberships.
 
 **Limit.** The nodes with the new keys continue, because former keys must not stop a network. They do not always raise `QledgerConflictingHistory`: in the runs of bug 1004, only a node with an unchanged key counted a conflict.
 
-**Tests.** `test_bug_985_*` in `crates/replica/src/fork_detector/tests.rs`, which is deterministic, and in `testing/regressions`. Both failed without the fix.
+**Tests.** `test_bug_985_*` in `crates/protocol/replica/src/fork_detector/tests.rs`, which is deterministic, and in `testing/system/recovery/test_fork_with_different_memberships.py`. Both failed without the fix.
 
 **Cost** (counted). One more message for each such bisection.

@@ -9,6 +9,6 @@ No peer supplied them. The transactions of the intact batches 12 and 13 had no r
 
 **Fix** (C30). If for 10 s no held batch of the own lane links to its finalized tip, the owner takes their transactions as intake, once. This also covers a gap that it finds at a start.
 
-**Test.** `test_bug_987_owner_resubmits_the_batches_above_a_gap_that_no_peer_fills` in `crates/replica/tests/protocol/lost_backlogs.rs`. It failed without the fix.
+**Test.** `test_bug_987_owner_resubmits_the_batches_above_a_gap_that_no_peer_fills` in `crates/protocol/replica/tests/protocol/lost_backlogs.rs`. It failed without the fix.
 
 **Cost** (counted). Those transactions are sent once more if the gap is filled later, or when a block orphans the batches. The replay window skips the duplicates.

@@ -8,6 +8,6 @@ A model found it by reading `route_vote`.
 
 **Fix.** Such a failure only means that the declaration does not become pending. A vote is rejected only under the membership of its height.
 
-**Test.** `test_bug_989_late_vote_with_a_voided_declaration_is_no_invalid_input` in `crates/replica/tests/protocol/pending_changes.rs`. It failed without the fix.
+**Test.** `test_bug_989_late_vote_with_a_voided_declaration_is_no_invalid_input` in `crates/protocol/replica/tests/protocol/pending_changes.rs`. It failed without the fix.
 
 **Cost** (counted). A forged late vote of a round that the node no longer keeps is charged to its sender's work budget only, as a relayed one already was.

@@ -50,3 +50,7 @@ Only the second option above closes them, because nothing but the hash distingui
 That option was then built for the block scan, by removing the limit of 256 groups, and dropped. The expected failure passed. But after only 2,000 unrelated transfers, one added row took 49.1, 49.7 and 45.8 s of CPU time
 instead of 5.9, 6.1 and 6.5 s (measured alternately, at optimization level 1, on a loaded machine). At 24 ms each, a million transfers since the batch began make every edit take 6.7 hours of CPU time (extrapolated).
 That is [bug 1089](1089-one-added-row-takes-minutes-of-hashing.md) for all traffic. Refusing above the limit instead stops every correction on a busy chain that ran rule version 2.
+
+## Closed by rule version 4
+
+Row ids and batch records replaced the mechanism, and consensus skips every body of an earlier client. See [payment-files.md](../payment-files.md#row-ids-and-batch-records).

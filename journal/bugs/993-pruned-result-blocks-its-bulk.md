@@ -13,6 +13,6 @@ It was found by reading, in both libraries. `send_payments` had two new orders, 
 | Sign the rows alone after the first refusal | One node that has just synced would cost every bulk 512 signatures |
 | **Sign them alone once no listed node admits the bulk** | Chosen |
 
-**Test.** `testing/regressions/test_bug_993_*` for the SDK, and `test_bug_993_*` in `crates/api/tests/api/units.rs`. Both failed without the fix.
+**Test.** `testing/system/payments/test_bulk_with_pruned_result.py` for the SDK, and `test_bug_993_*` in `crates/node/api/tests/api/units.rs`. Both failed without the fix.
 
 **Cost** (counted). While every listed node lacks the last day, each row has its own signature.

@@ -8,6 +8,6 @@ A model tester found it on 50419b25. The fixes of bugs 929 and 965 missed this c
 
 **Fix.** An absent height below `--from-height` moves the search up. That covers gaps too, without a listing of every segment.
 
-**Test.** `testing/regressions/test_bug_997_*`.
+**Test.** `testing/system/audit/test_audit_of_store_without_first_blocks.py`.
 
 **Cost** (counted). At most one more listing per probe.

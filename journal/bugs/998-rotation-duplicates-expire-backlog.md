@@ -1,4 +1,6 @@
-# Bug 998: after a key rotation, a full backlog settles slowly and can expire (open)
+# Bug 998: after a key rotation, a full backlog settles slowly and can expire
+
+**Fixed in version 4.** [A rotation keeps the lane](../rotation-keeps-lane.md), so nothing is copied. The test is `test_backlog_of_a_halt_settles_once_after_a_rotation` in `testing/system/governance`. The rest of this file describes c2c08686.
 
 A model tester found it in the fix of [bug 420](420-rotation-drops-halt-backlog.md).
 

@@ -11,4 +11,4 @@ It exits with "the chain has forked". With `resolved_fork_height`, which the bac
 
 **Cost** (counted). The node waits 20 s for its peers, and then reads every archived block of its outage. It does so only where it would otherwise exit.
 
-**Test.** `testing/regressions/test_bug_999_*`.
+**Test.** `testing/system/recovery/test_restore_of_all_validators.py`.

@@ -1,7 +1,7 @@
 # Review of the API, the clients and the SDK
 
 A model-written review of every source line of `crates/{api,schema,client}`, the status page and `sdk/python`, against
-`docs/api.md`, the SDK's README, `spec/execution.md`, `spec/formats.md` and the ledger's lookup code. Each fix has a test that
+`docs/reference/api.md`, the SDK's README, `spec/execution.md`, `spec/formats.md` and the ledger's lookup code. Each fix has a test that
 failed without it, except the URL spelling and the stream's block order, which extend other tests.
 
 ## Fixed

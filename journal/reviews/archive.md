@@ -1,6 +1,6 @@
 # Review of the archive
 
-A model-written review of `crates/archive` and `crates/storage/src/ledger/remote.rs` at `604e341`, by a reviewer that wrote neither. It compares them with
+A model-written review of `crates/storage/archive` and `crates/storage/storage/src/ledger/remote.rs` at `604e341`, by a reviewer that wrote neither. It compares them with
 [the specification](../../spec/archive.md), and with the source and documentation of `object_store` 0.14.3. It found no wrong answer, and one way to lose data.
 
 ## Findings

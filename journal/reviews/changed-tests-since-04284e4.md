@@ -11,7 +11,7 @@ Pure additions were not judged. Format: file | test | what changed | why | verdi
 - archive/test_s3_archive.py | check_audit | the resumption from S3 was inverted into "does not resume" | 312 | WEAKER. Restored: a failed audit resumes, and a passed one does not
 - sync/backfill.rs | evidence_before_a_state_sync_is_fetched | deleted; test_bug_308 has only peers without blocks, and does not assert an empty list at first | 308 | WEAKER. Restored unchanged
 - cli/operations/references.rs | cancel_finds_a_settled_body_of_version_1 | lost "a version 1 settlement after a cancel is the result of `payment`"; only storage tested it | 104 | WEAKER. Restored: version_1_bodies.py `settle_after_cancel`
-- sdk test_sdk_views.py | test_freeze_of_one_direction_keeps_the_other | became a refusal under version 2; the version 3 test lacked the SDK's retry and Mismatch | 115 | WEAKER. Restored: regressions/test_bug_115_freeze_of_one_direction.py
+- sdk test_sdk_views.py | test_freeze_of_one_direction_keeps_the_other | became a refusal under version 2; the version 3 test lacked the SDK's retry and Mismatch | 115 | WEAKER. Restored: regressions/testing/system/payments/test_freeze_of_one_direction.py
 - web/test_payment_view.py | test_one_direction_changes_and_the_other_stays, test_concurrent_freezes_of_both_directions_both_last, test_retry_returns_the_first_result_after_the_state_changed | the seven-step table, concurrent freeze commands and the retry with `--only` were dropped | 115 | WEAKER. Restored in the same file as above
 - regressions/test_bug_325 | the port | deleted; its replacement is a library test without the API's workers | 325 | WEAKER. Restored unchanged as an extended test (fails on 04284e4 with 5.7 s, passes now)
 
@@ -26,7 +26,7 @@ Pure additions were not judged. Format: file | test | what changed | why | verdi
 - archive/reads.rs | name_of_a_catalog_backup_spans_all_released_volumes | four backups instead of two | 306 | as strict (exact)
 - cli/operations/audit_ranges.rs | audit_resumes_after_a_failure_but_not_under_another_trusted_header | restores the deleted progress file | 312 | as strict
 - cli/operations/entry_lookup.rs | order_signed_again_after_the_window_gets_its_first_result | the version 1 body settles before an upgrade | 104 | as strict
-- cli/operations/exactly_once.rs | new_orders_without_a_creation_time_settle_while_a_listed_node_is_down | inverted: nothing is signed | 114 | justified (DESIGN.md 3: refuse); costs availability
+- cli/operations/exactly_once.rs | new_orders_without_a_creation_time_settle_while_a_listed_node_is_down | inverted: nothing is signed | 114 | justified (the design refuses such an order); costs availability
 - cli/operations/exactly_once.rs | stale_journal_does_not_pay_a_correction_of_a_row_that_another_copy_retried | lying+honest added; lying+dead expects the dead node's URL | 114 | as strict
 - cli/operations/exactly_once.rs | bulk_with_a_reference_that_the_entry_node_refuses_pays_its_other_rows | unique first result with a wrong bound | 104 | as strict
 - cli/operations/{exactly_once,member_functions,pay,pay_batches}.rs | group_sign_checks_every_sender, group_settles_whole_and_once, senders_check_and_sign_a_group_offline, truncated_file_pays_nothing, copy_pays_nothing_twice_and_a_changed_file_is_refused | exit status 1 became 3; one more marker | 201, 107 | justified; each is exact
@@ -69,8 +69,8 @@ Pure additions were not judged. Format: file | test | what changed | why | verdi
 - All others | only the mark was removed | stricter
 
 ## The scripts that no longer reach their trigger
-- 101, 502 | only library tests had repeated version 1 references | GAP, closed: regressions/test_bug_101_repeated_references_before_the_upgrade.py settles them under rule version 1 on real nodes, and upgrades. Both tests fail on 04284e4 and pass now
-- 102 | test_bug_102_* in units.rs (waiver), test_order_outcomes.py (no client waives) and test_bug_102_rule_version_3.py (real nodes) | covered
+- 101, 502 | only library tests had repeated version 1 references | GAP, closed: regressions/testing/system/payments/test_repeated_references_before_upgrade.py settles them under rule version 1 on real nodes, and upgrades. Both tests fail on 04284e4 and pass now
+- 102 | test_bug_102_* in units.rs (waiver), test_order_outcomes.py (no client waives) and testing/system/executors/test_majority_executor_without_new_rule.py (real nodes) | covered
 - 103 | test_bug_103 in units.rs (a lagging node admits nothing), entry_lookup.rs (the first result afterwards) | covered for a lagging node in process; find 856 is a neighbouring case that was not
 - 104 | test_bug_104_and_105 in units.rs (refused whatever the history), test_bug_105 on real nodes | covered
 
@@ -103,17 +103,17 @@ Format: file | test | what changed | why | verdict. Runs: once each, on 8074141,
 - testing/api/test_api_overload.py, testing/harness/overload.py | test_overload_is_paced_and_refused_beside_a_light_member, all three cases | waits until admissions exceed 1,000 markers, renews the light flow, and waits 300 s instead of 60 s | bug 108 (a marker per sender), and a slower `pay` | WEAKER in timing. The assertions are unchanged, and the subtraction is exact (measured: all 1,000 markers enter at node 0, unpaced). The rows had to flow within the 6 s after the first admission, and may now start after 300 s; the `bulks` cases got that timeout without need. It HIDES a slowdown: markers at 12.3 s, first row at 27.8 s (measured; the author measured 14 s, and under 1 s on 04284e4, with 76% of a profile in `pair_rows`). Only journal/bugs/711 mentions it. Edit: replace overload.py:106 by `wait_until(lambda: count_admissions(client, devnet) > initial_count)` and then `wait_until(has_begun)`, and drop the import. That restores the 60 s; the 6 s need a change of `pay`. Record the cost (step 4). payment-file passed
 - testing/chaos/src/scenarios/lost_implementation.rs | on-demand | the set-up restart runs up to 3 times | one round without Q3 starts a cross-check that never stops (C23) | SLIGHTLY WEAKER, justified: the old precondition is not promised, and the checks after the fault are unchanged. It does not check why a cross-check started, so an occasional spurious one passes. One that always starts still fails it, and test_bug_802_late_cross_check_gets_a_second_one. No small edit restores it: MAX_RESTART_COUNT = 1 would fail correct runs again. The comment says "late vote", and lanes.md says that node 3 lacked batches; I did not see that log
 - testing/regressions/test_bug_602_* | test_bug_602_reported_swap_survives_a_restart | exit status 0 or 3, and always blocks, instead of any failure or blocks | bug 861 | STRICTER. test_bug_861 requires exactly 3 without a signer. Passed
-- testing/regressions/test_bug_513_* | test_bug_513_negative_chunk_size_fails_no_call | exact result types; an unused reference must give OutcomeUnknown and UnavailableError | K17 (bug 114) | AS STRICT for 513, and exact. Passed; fails with the fix reverted in a copy of the SDK. It lost the settlement of three new payments (now one, and its repeats)
-- testing/regressions/test_bug_511_* | test_bug_511_stopped_command_blocks_no_other_client | the SDK's timeout is 10 s instead of 2 s; `balance` and `get_account` must succeed; mark removed | the fix | STRICTER: before, any error within the unchanged 45 s passed. Passed
-- testing/regressions/test_bug_511_* | test_bug_511_forked_child_blocks_no_other_client | mark removed | the fix | STRICTER. Passed
+- testing/regressions/test_bug_513_* | test_negative_chunk_size_fails_no_call | exact result types; an unused reference must give OutcomeUnknown and UnavailableError | K17 (bug 114) | AS STRICT for 513, and exact. Passed; fails with the fix reverted in a copy of the SDK. It lost the settlement of three new payments (now one, and its repeats)
+- testing/regressions/test_bug_511_* | test_stopped_command_blocks_no_other_client | the SDK's timeout is 10 s instead of 2 s; `balance` and `get_account` must succeed; mark removed | the fix | STRICTER: before, any error within the unchanged 45 s passed. Passed
+- testing/regressions/test_bug_511_* | test_forked_child_blocks_no_other_client | mark removed | the fix | STRICTER. Passed
 - sdk/python/tests/test_sdk_state.py | test_forked_child_does_not_keep_the_state_lock | `try_shared_lock` instead of `lock_file`; asserts the acquisition | bug 511 | AS STRICT: the LOCK_EX probe also conflicts with an inherited shared lock. Passed
 - testing/chaos/src/bin/faulty-lane-owner.rs | mock of 402, 412, 414 | `unforked` proposes its whole chain validly | since bug 402 no correct proposer builds that block (C29) | AS STRICT: `forked` (402) is unchanged; 412 and 414 keep their sizes, and fail unless one block has all batches. 412 passed; 402 and 414 were not run
 - crates/cli/tests/node_process.rs | executor_that_ignores_its_input_terminates_with_its_node | finds the pid after the log prefix | 007d068 | AS STRICT: the process must run before the kill, and end after it
 
 
-- crates/api/tests/api/client_former_keys.rs | bug_517_new_headers_do_not_evict_the_hash_chain | the concurrent reader cycles over 103..=200 instead of 103..=4303 | so that it misses 04284e4's cache at once | STRICTER against the old cache, WEAKER against the current one: that evicts in insertion order and holds 103..=200, so the reader inserts nothing during the hash chain, which the old range did. No product fault seen. Edit (not compiled): `(103..=200).rev().flat_map(|height| [height, height + 4100]).cycle()`
-- crates/registry/src/admission.rs | the inline test of executors' readiness | one more assertion | 7cc3f81 | STRICTER
-- crates/signer/tests/signing_rules/recovery.rs, crates/storage/src/signer_file.rs | existing tests unchanged | one new test each | bug 859, record version 4 | additions only
+- crates/node/api/tests/api/client_former_keys.rs | bug_517_new_headers_do_not_evict_the_hash_chain | the concurrent reader cycles over 103..=200 instead of 103..=4303 | so that it misses 04284e4's cache at once | STRICTER against the old cache, WEAKER against the current one: that evicts in insertion order and holds 103..=200, so the reader inserts nothing during the hash chain, which the old range did. No product fault seen. Edit (not compiled): `(103..=200).rev().flat_map(|height| [height, height + 4100]).cycle()`
+- crates/safety/registry/src/admission.rs | the inline test of executors' readiness | one more assertion | 7cc3f81 | STRICTER
+- crates/safety/signer/tests/signing_rules/recovery.rs, crates/storage/storage/src/signer_file.rs | existing tests unchanged | one new test each | bug 859, record version 4 | additions only
 
 - testing/regressions/test_bug_801_* | check_false_history | an option for a new test of bug 877; the default path is unchanged | bug 877 | AS STRICT. That commit leaves the expected-failure file test_bug_877_* unchanged, although its journal entry no longer says "Open"
 
@@ -188,7 +188,7 @@ Verdicts are from reading, unless a run is named. No test or defect patch was de
 - `test_bug_905_*` | under 20 short pages instead of 150. The mock stops shortening pages only after the limit is exceeded | stricter
 
 ### The tester's own change, which needs another reviewer
-- history checker | accepts a 503 `history_incomplete` for a JSON submission, which `docs/api.md` documents. It has the conditions of refusal 11: a unique body, a node that lost its disk,
+- history checker | accepts a 503 `history_incomplete` for a JSON submission, which `docs/reference/api.md` documents. It has the conditions of refusal 11: a unique body, a node that lost its disk,
   and no earlier execution. Every other request with that code still fails `response_format`. One accepted and seven doctored histories test it.
   A run of `random-faults --seed 7101 --seconds 420 --rate 500 --block-interval-ms 50` had 58 such refusals. The earlier checker rejected all, and this one accepts all
 
@@ -221,10 +221,10 @@ It covers b638f47a, 3b9384e0 and b141c0ab..0cb4b43a. Verdicts are from reading, 
   No limit, seed or workload changed, each connection keeps its order and window, and a reduced rate now also delays queued messages. The backlog still arrives at once, and now during the load.
   The earlier model also produced, by accident, a burst of 50 s of traffic with waits of up to 282 ms. No scenario has such a burst now. The reviewer ran neither model
 - `test_observer_serves_reads_and_blames_no_validator` | expects the right balance instead of a refusal | justified by L7. Its polling hides no stale read, because the node has already returned that balance.
-  `test_bug_944_relaying_validator_alone_confirms_nothing` has the refusal and its message
+  `test_relaying_validator_alone_confirms_nothing` has the refusal and its message
 - `the_scrub_lists_damaged_blocks_and_batches_as_missing` | repeats the deletion | as strict. `update_name` does restore a deleted file that is open. Otherwise the repetition has no effect, and the expected gap and the timeout are the same
 - `test_bug_920_change_is_proposed_only_*` | the peers first announce confirmed clocks | as strict: the same four cases, in which the connection is still the only difference. `test_bug_955_*` has the unready peers
-- history checker, e24722f9 (by the tester of `pay`'s fixes) | see the fifth tester's entry | acceptable, because `docs/api.md` allows the 503. It was as strict as the binary check, but accepted the refusal of a body that the same node had reported as settled (measured)
+- history checker, e24722f9 (by the tester of `pay`'s fixes) | see the fifth tester's entry | acceptable, because `docs/reference/api.md` allows the 503. It was as strict as the binary check, but accepted the refusal of a body that the same node had reported as settled (measured)
 - history checker, af2ccd74 | rejects that refusal | stricter. The unit test's disk loss moved to the request's start, because its accepted case had relied on the gap. Its seven rejected cases remain, and a new test has the earlier time.
   `random-faults --seed 7101 --seconds 300 --rate 500 --block-interval-ms 50` passed once with it
 - chaos recorder | sends `User-Agent` | as strict: it has no assertion on the refusal of earlier clients, which `test_bug_958_*` covers
@@ -270,7 +270,7 @@ It covers 6b4f539a..f8976d08. Verdicts are from reading, unless a run is named.
 - `test_bug_998_full_backlog_*` | the revert also removed the assertion of an empty backlog | WEAKER for the case without a rotation, which passes with it (one run). The case with a rotation was not run
 
 ### As strict or stricter
-- `test_bug_418_own_vote_*` in `crates/replica` | runs one height later, because of F8 | as strict: the same four cases, with the boundary between 48 and 49. `skip_first_round_through` is still exactly two above the tip
+- `test_bug_418_own_vote_*` in `crates/protocol/replica` | runs one height later, because of F8 | as strict: the same four cases, with the boundary between 48 and 49. `skip_first_round_through` is still exactly two above the tip
 - `test_bug_964_*` | sets `resolved_fork_height` at the restart, instead of the first start | as strict: the bug needs the setting only after that restart
 - `test_bug_995_*`, `test_bug_1009_*` | the kept branch gets the setting after its first blocks | as strict: every node has it before the abandoned node returns and a validator is emptied. The assertions and timeouts are the same
 - `test_bug_1019_*` | lost both marks, and its two cases became one sequence | stricter: it requires the halt, the warning and then the kept balance.
@@ -294,7 +294,7 @@ That of 995 detected the bug's second cause, the probe of an observer, in only 2
 Each verdict is by a different model tester, who did not write the change.
 
 ### Weaker in two checks, now restored
-- the history checker, 0a60a92b (bug 1028) | accepts a JSON 422 `expiry_too_far`, where it reported every 422 | justified, because `docs/api.md` specifies that refusal.
+- the history checker, 0a60a92b (bug 1028) | accepts a JSON 422 `expiry_too_far`, where it reported every 422 | justified, because `docs/reference/api.md` specifies that refusal.
   The expiry must exceed the limit at exactly the named height, which is stricter than for binary results, so the false refusal of bug 1028 still fails.
   So does a 422 with another code, path or message format. The checks of binary results are the same, and no scenario, limit or seed changed.
   WEAKER for the named height: it was not compared with the final chain (`durability`), and did not bound later reads at other nodes (`linearizable_read`).
@@ -393,6 +393,6 @@ Another model tester, who wrote none of these changes, read them.
 - `test_bug_928_*` | the fixture repeats the halt until reads pass the barrier | as strict: the same assertions
 - `test_no_body_of_version_1_*` | a stale copy need not sign after a later transfer of version 1 | weaker, justified by K23. A new case checks that refusal and the debits
 - `test_stale_journal_pays_once_*` | two cases moved to their own chain | as strict: the same assertions
-- `test_bug_319_*` | avoids the sector with the last record's header | weaker, justified by a limit of docs/storage.md, which is now an expected failure and a known issue
+- `test_bug_319_*` | avoids the sector with the last record's header | weaker, justified by a limit of docs/operating/storage.md, which is now an expected failure and a known issue
 - `test_api_overload.py[payment-file]` | `pay` gets its lower priority after it has prepared its rows. Beside other tests that took 31 s of the 60 s limit, on d050194c too, and it exceeded the limit once in CI | as strict, by a further reviewer
 - `test_stalled_disk_raises_an_alert` | requests the status before the stall | weaker but justified, by a further reviewer, who would rather fix the node: the expected failure of bug 1185 has the excluded case

@@ -76,9 +76,9 @@ No new test is without an assertion.
 |---|---|
 | 1, 2, 3 | Restored: be3e8f0, e76e3f9, c02e3eb |
 | 4 | Restored in `budget.rs`. The deleted file's 1 s timeout and adaptive window had been lost too. The `overload` scenario found that, and both are back |
-| 5 | Restored for a checkpoint's own account records, and every file is now damaged without a log. The guarantee stays weaker than in d329190: with pruned history, damage to a shared file needs a peer or a backup. `docs/storage.md` says so |
+| 5 | Restored for a checkpoint's own account records, and every file is now damaged without a log. The guarantee stays weaker than in d329190: with pruned history, damage to a shared file needs a peer or a backup. `docs/operating/storage.md` says so |
 | 6 | **Open** |
-| 7 | The page and the test now count copies, as `docs/api.md` specifies |
+| 7 | The page and the test now count copies, as `docs/reference/api.md` specifies |
 
 The README still does not say that its 45,000 reads/s used `min_height`.
 

@@ -24,5 +24,5 @@ Model testers listed these on 04284e4, most from reading. Each that could missta
 | `statement --after-entry` above the count is empty; `transfer --json` prints nothing for a cancel | Bug 883 |
 | `sign_transactions` returns fewer transactions than actions | It returns one for each requested action. Read |
 | `StateError` and `ConflictError` become `OutcomeUnknown` | True and safe. The SDK's README says so |
-| A paid order's HTTP retry with an old bound gets `expiry_too_far` | A refusal decides no order. Both libraries look the result up after one (K18), and docs/api.md permits a replacement only after a rejection or cancel. Read |
+| A paid order's HTTP retry with an old bound gets `expiry_too_far` | A refusal decides no order. Both libraries look the result up after one (K18), and docs/reference/api.md permits a replacement only after a rejection or cancel. Read |
 | The guide asks for a new reference after status 1, but for the same one after an expired group | An expired group exits with 3 (bug 211) |

@@ -34,14 +34,14 @@ multiscalar multiplication were not read. All paths require a canonical `s`, acc
 encodings and multiply by the cofactor. Both batch verifiers use fresh 128-bit coefficients. Commonware refuses an empty batch,
 which `verify_with_commonware` handles.
 
-`crates/types/tests/signatures.rs` now also covers mixed-order points, a negative zero for the identity, encodings that are no
+`crates/safety/types/tests/signatures.rs` now also covers mixed-order points, a negative zero for the identity, encodings that are no
 point, repeated keys, and two errors that cancel in batches of up to 4,096. It passed with AVX-512 IFMA, and on Commonware's portable
 backend under `valgrind --tool=none`, which hides AVX-512. The NEON backend was not run.
 
 ## New tests
 
-`crates/replica/tests/protocol` covers C8, unsigned swaps and rejoins, a stalled or lying peer in catch-up, and the wait for tip
-reports. `crates/registry/tests/rules.rs` covers the limit of 64 rotations. The tests of the clock tolerance, both signatures, the stalled
+`crates/protocol/replica/tests/protocol` covers C8, unsigned swaps and rejoins, a stalled or lying peer in catch-up, and the wait for tip
+reports. `crates/safety/registry/tests/rules.rs` covers the limit of 64 rotations. The tests of the clock tolerance, both signatures, the stalled
 peer, the wait and the limit failed when their rule was disabled in the source.
 
 ## Missed by this review

@@ -19,7 +19,7 @@ shared, so it no longer shows a fallback after damage to the state itself.
 
 Both smallest fixes were made after this review, and that test damages account data again. No parity was added.
 
-A related cost is documented in `docs/storage.md`: damage to a batch now also drops the block whose receipts derive from it.
+A related cost is documented in `docs/operating/storage.md`: damage to a batch now also drops the block whose receipts derive from it.
 
 ## Traced without a finding
 

@@ -1,6 +1,6 @@
 # Endpoints under a memory cap
 
-A model-written check of 0c60be8e: every endpoint of [docs/api.md](../../docs/api.md) with costly valid requests, against a node in a memory cgroup.
+A model-written check of 0c60be8e: every endpoint of [docs/reference/api.md](../../docs/reference/api.md) with costly valid requests, against a node in a memory cgroup.
 The node stayed up. Its peak RSS was 1,825 MiB, and its cgroup's peak 2,028 of 5,325 MiB.
 It served another member beside each single endpoint's load, but [not beside every mix](#findings).
 
@@ -10,7 +10,7 @@ All figures are measured, one run each. The four nodes and the clients shared 4 
 
 ## Method
 
-- **Cap.** 5,325 MiB, the 5.2 GiB that [docs/api.md](../../docs/api.md#memory) then gave for the API alone, without swap. The cgroup (v1) also held the node's executors and its new page cache. It never reached the limit.
+- **Cap.** 5,325 MiB, the 5.2 GiB that [docs/reference/api.md](../../docs/reference/api.md#memory) then gave for the API alone, without swap. The cgroup (v1) also held the node's executors and its new page cache. It never reached the limit.
 - **Network.** Four validators, 1 s blocks, default limits, TLS. 1,000,000 accounts, a member with 600,000 of them and 245,760 holds, an account with about 590,000 entries, and a block of 245,760 transfers.
 - **Load.** Each request ran for 0.8 to 5 s. Half of the clients left a successful response unread, and the others read and repeated. Over HTTP/1.1, socket buffers absorb a small unread response.
 - **Tokens.** "Open" is a node without a `tokens_file`, where all clients are one member. "Tokens" spreads the load over four members.

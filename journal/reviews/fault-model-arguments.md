@@ -1,6 +1,6 @@
 # The fault model's arguments that a limit has no fix
 
-A model tester checked eight arguments of [docs/fault-model.md](../../docs/fault-model.md) at 913b5352. Each find has its file in [bugs/](../bugs), with its current state.
+A model tester checked eight arguments of [docs/concepts/fault-model.md](../../docs/concepts/fault-model.md) at 913b5352. Each find has its file in [bugs/](../bugs), with its current state.
 The removed node's transfers became [bug 1090](../bugs/1090-removed-validator-loses-pending-transfers.md), and a cross-check's threads [bug 1095](../bugs/1095-cross-check-takes-cpu-of-primary.md).
 The fix for a clock that is ahead was tried, and is unsafe ([bug 1072](../bugs/1072-two-wrong-clocks-move-chain-time.md)).
 
@@ -26,7 +26,7 @@ A swap was lost although two running peers listed it in `/v1/halt`, and one had 
 ## One proof per offender
 The offender can sign unlimited conflicts, so every design needs a bound. The first proof already identifies and jails it, which is what P5 requires.
 The stated reason is not the essential one: a proof need not start an epoch, as a rejoin starts none. Say that each would cost block space and permanent storage.
-Also say that an unjail pardons *every* double proposal up to its block, even one that was still unknown (`record_evidence`, crates/registry/src/operation.rs:170).
+Also say that an unjail pardons *every* double proposal up to its block, even one that was still unknown (`record_evidence`, crates/safety/registry/src/operation.rs:170).
 
 ## An empty node without seeds
 I moved all four genesis validators, and then started three empty nodes.
@@ -47,7 +47,7 @@ I filed no find, because the client must resend anyway. If the limit stays, give
 
 ## N26's handshakes
 A handshake proves that the key *is* at an address. A signature can prove that the key's holder *chose* it, which suffices to stop a third party from selecting the target.
-crates/network/src/discovery.rs asks any known peer, also an observer or seed, dials any answer, and never penalizes a false one.
+crates/node/network/src/discovery.rs asks any known peer, also an observer or seed, dials any answer, and never penalizes a false one.
 
 **Fix without a protocol change:** exponential backoff per peer whose answer failed; ask validators first; refuse loopback and link-local addresses unless the reporter has one of that kind.
 **Complete fix:** peers relay an address record that the validator's key signed, with a sequence number. That needs an advertised address on standbys, and a new message for the signer.
@@ -62,7 +62,7 @@ What remains: a slowdown within the normal differences between implementations, 
 
 ## A sole witness's crash
 Between the arrival of a message and its first durable or remote copy, a crash erases it, and the offender need not resend it.
-The node queues the sync at once (crates/node/src/session/proposal_writer.rs). A prevote that waited for that sync would only delay a second copy.
+The node queues the sync at once (crates/node/node/src/session/proposal_writer.rs). A prevote that waited for that sync would only delay a second copy.
 A relay on arrival would shorten the interval, at a quadratic number of messages, and would not remove it. The same holds for the loss of an isolated witness's disk.
 
 ## The clock limit

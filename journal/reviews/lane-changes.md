@@ -7,7 +7,7 @@ A model-written review of the changes since `6e1817d` in `mempool`, `replica`, `
 
 | Finding | Action |
 |---|---|
-| **A flood could censor every client.** An owner whose lane had under half of its headroom forwarded all local transactions. Ten of 320 validators can forward more than a lane's rate to every honest lane. Only their own lanes then pass the sender's test, so they would receive every local transaction and every resend, up to 157/s per pair, and could drop them. Before the quota, a node never forwarded its first 1,068/s | Fixed. Outside a halt the owner keeps up to three quarters of the lane rate, which restores the 1,068/s. `crates/replica/tests/protocol/forwarding.rs` fails without the fix |
+| **A flood could censor every client.** An owner whose lane had under half of its headroom forwarded all local transactions. Ten of 320 validators can forward more than a lane's rate to every honest lane. Only their own lanes then pass the sender's test, so they would receive every local transaction and every resend, up to 157/s per pair, and could drop them. Before the quota, a node never forwarded its first 1,068/s | Fixed. Outside a halt the owner keeps up to three quarters of the lane rate, which restores the 1,068/s. `crates/protocol/replica/tests/protocol/forwarding.rs` fails without the fix |
 | Under the same flood, what exceeds that rate goes only to Byzantine lanes, as far as their pair buckets allow | Recorded in `lanes.md` |
 | A restarted sender's buckets are full, and stay full for a lane that uses exactly its rate. The owner may drop its forwards while that lane stays saturated | Recorded in `lanes.md`. It needs a flood or an entry node beyond its quota. A fix needs stored buckets or a refusal message |
 | In a rolling upgrade, an old sender has no pair limit, and an old receiver drops forwards from 75% of `backlog_limit` while a new sender continues to 90% | Not changed. It needs an entry node beyond its quota or a backlog of 22.5 million, and clients resend |

@@ -1,6 +1,6 @@
 # Review of the lanes and the simulator
 
-A model that did not write them read `crates/mempool`, the replica's `dissemination.rs`, `interface.rs` and `resource_limits.rs`,
+A model that did not write them read `crates/protocol/mempool`, the replica's `dissemination.rs`, `interface.rs` and `resource_limits.rs`,
 the node's `batch_sender.rs` and `testing/simulator`, against section 8 of `spec/consensus.md`.
 
 | Finding | Action |

@@ -28,5 +28,5 @@ three more times. After each of those, one byte was inverted in every checkpoint
 
 ## Not read
 
-The executors, the clients, `crates/cli`, `crates/load`, the sync server outside its queue, and the changed tests. The archive, the admission
+The executors, the clients, `crates/cli`, `crates/tools/load`, the sync server outside its queue, and the changed tests. The archive, the admission
 windows, the verification delay, the prefetching and the block ranges were read only as a diff. Power loss was reasoned about, and no new injection was written.

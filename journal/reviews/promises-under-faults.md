@@ -8,7 +8,7 @@ Every run is listed, and no failed run was repeated with its seed.
 
 ## Promises
 
-[docs/promises.md](../../docs/promises.md) has the wording of the numbered ones. **New** marks those added or changed since 604e341.
+[docs/internals/promises.md](../../docs/internals/promises.md) has the wording of the numbered ones. **New** marks those added or changed since 604e341.
 
 | Promise | Checked by | Result |
 |---|---|---|
@@ -78,7 +78,7 @@ the end of its block log, and one was down during an 8 s halt.
 ## Findings
 
 1. **Open: damage during the node's check (V26) can be blamed on a correct executor.** The node logs `refusing to precommit a result`, and withholds that precommit.
-   `retry_after_repair` in `crates/state/src/update.rs` retries once. If the second attempt meets new damage, it repairs the leaf and still returns the root mismatch.
+   `retry_after_repair` in `crates/storage/state/src/update.rs` retries once. If the second attempt meets new damage, it repairs the leaf and still returns the root mismatch.
    That cause is from the code, and agrees with the runs below, which overwrote sectors of account files under `bench` with 50 ms blocks. No halt, dispute or wrong
    answer followed. A simultaneous refusal by enough stake to block a quorum was not tested.
 
@@ -92,7 +92,7 @@ the end of its block log, and one was down during an 8 s halt.
    probably because a collector's relay (R4) overtook the proposer's first. The checker passed, and every node recorded the proof.
 3. **The script's limit was no promise: with 50 ms blocks, the scrub had not reached 26 damaged parts after 40 s.** It advanced through them at about the chain's own
    rate, 128 heights in 6.7 s, so a pass over a full default window takes about 18 minutes per checkpoint (extrapolated). The next injection hit those parts again.
-   Two nodes then could not repair one, probably because [two blocks shared a stripe](../../docs/storage.md#checkpoint-parity), and replayed from genesis. At the end all 180 files matched their checksums.
+   Two nodes then could not repair one, probably because [two blocks shared a stripe](../../docs/operating/storage.md#checkpoint-parity), and replayed from genesis. At the end all 180 files matched their checksums.
 
 ## Not covered
 

@@ -40,8 +40,8 @@ submits through a node that has pruned the first result. A positive control list
 
 ## Second debits that remain
 
-A to C need a chain that ran an earlier release, and the [fault model](../../docs/fault-model.md#what-a-client-cannot-verify) states them. The
-[API guide](../../docs/api.md#unique-payments) states D. None of these designs is in the code.
+A to C need a chain that ran an earlier release, and the [fault model](../../docs/concepts/fault-model.md#what-a-client-cannot-verify) states them. The
+[API guide](../../docs/reference/api.md#unique-payments) states D. None of these designs is in the code.
 
 | | Who pays twice | What would close it | Its cost |
 |---|---|---|---|

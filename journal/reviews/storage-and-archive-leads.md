@@ -25,11 +25,11 @@ Model testers listed these from reading 04284e4. Each was compared with the curr
 | One failed request restarts the verification of a volume | Remains. The volume is not pruned meanwhile, and `QledgerArchiveFailing` fires |
 | One damaged checkpoint fails the audit of intact blocks | Bug 917 |
 | `audit` ignores a block's `proposal` and a checkpoint's certificate | No history depends on either: a range must start with the result of the blocks before it |
-| A `.head` file has no parity, and a manifest is not mapped | The other checkpoint or a peer supplies the state. docs/storage.md says so now |
+| A `.head` file has no parity, and a manifest is not mapped | The other checkpoint or a peer supplies the state. docs/operating/storage.md says so now |
 | Damage to an import file is blamed on the executor | Bug 409 |
 | The only copy of an unfinalized batch is damaged | Bugs 407, 862 and 902 |
 | The store's umask, `http_proxy`, and the mode of the credentials file | Bug 917 |
 | A stale `download/checkpoint.partial` | It neither loses nor misstates history, and was not examined |
 | Damage during a replay ends the node; `audit` of a data directory ignores `--from-height` | Bug 883 |
-| A resend of archived bytes is answered with `unknown` | It is a refusal (AR7). docs/api.md promises the original result only from a block on the node's disk |
+| A resend of archived bytes is answered with `unknown` | It is a refusal (AR7). docs/reference/api.md promises the original result only from a block on the node's disk |
 | Postings keep only 24 bits of a height | Refuted by reading: they are decoded relative to the first height of a run, which spans fewer |

@@ -1,14 +1,14 @@
 # Review of storage, state, files and sync
 
 A model-written review. It read every source line of `crates/{storage,state,files,sync}` and `benchmarks/*.py`, against
-`spec/storage.md`, `spec/sync.md`, `docs/storage.md` and `sync_file_range(2)`. No key-value store is used.
+`spec/storage.md`, `spec/sync.md`, `docs/operating/storage.md` and `sync_file_range(2)`. No key-value store is used.
 
 | Finding | Outcome |
 |---|---|
 | After a failed sync, Linux keeps the signing record in clean pages. A restart read it, synced nothing and relied on it | Fixed: a record file is written again when it is opened. Tested against a model of that behaviour, not a failing device |
 | The same holds for the logs | Documented: remount before the restart. The data is checksummed, and is fetched again if it is lost |
 | A failed batch sync could release the commit thread before the failure was recorded. The node then stopped with "the ledger is closed" instead of the file and the cause | Fixed. The test of failed syncs found it in 1 of 30 runs, and passed 160 of 160 after the fix |
-| No check detected a missing sync | `crates/storage/tests/power_loss`, below |
+| No check detected a missing sync | `crates/storage/storage/tests/power_loss`, below |
 | An index merge queued its whole output ahead of the logs' syncs | Fixed, with figures in [storage.md](../storage.md) |
 | The only holder of a checkpoint could serve it just within the timeout | Bounded (Y7) |
 | No test covered the checkpoint release timer | Moved into `qledger_sync::Server` and tested on a paused clock |

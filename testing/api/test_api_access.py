@@ -17,6 +17,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from api_node import build_batch_head, encode_batch, is_ready, open_socket, raise_descriptor_limit, restart_node
 from devnet_process import run_devnet, wait_until
+from lag_refusals import RepeatingTransport
 from qledger.devnet import Devnet
 
 # The other three validators finalize without it.
@@ -40,13 +41,14 @@ def url(devnet: Devnet) -> str:
 @pytest.fixture
 def tokens_file(tmp_path: Path) -> Path:
     path = tmp_path / "tokens"
-    path.write_text(f"first {FIRST_TOKEN}\nsecond {SECOND_TOKEN}\n")
+    path.write_text(f"first {FIRST_TOKEN} operator\nsecond {SECOND_TOKEN} operator\n")
     return path
 
 
 def create_client(url: str, token: str = FIRST_TOKEN) -> httpx.Client:
     headers = {"Authorization": f"Bearer {token}", "Connection": "close"}
-    return httpx.Client(base_url=url, headers=headers, verify=False, trust_env=False, timeout=20)
+    transport = RepeatingTransport(verify=False)
+    return httpx.Client(base_url=url, headers=headers, transport=transport, trust_env=False, timeout=20)
 
 
 def wait_for_blocks(url: str, block_count: int) -> None:
@@ -88,7 +90,7 @@ def test_deleted_token_loses_its_access_and_its_stream(devnet: Devnet, url: str,
         first.stream("GET", "/v1/stream") as first_stream,
         second.stream("GET", "/v1/stream") as second_stream,
     ):
-        tokens_file.write_text(f"second {SECOND_TOKEN}\nan invalid line\nthird {THIRD_TOKEN}\n")
+        tokens_file.write_text(f"second {SECOND_TOKEN} operator\nan invalid line\nthird {THIRD_TOKEN}\n")
         wait_until(lambda: first.get("/v1/status").status_code == 401, 20)
         assert '"unauthorized"' in first_stream.read().decode().split("event: error")[1]
         wait_until(lambda: "qledger_api_reload_failed 1" in third.get("/metrics").text)

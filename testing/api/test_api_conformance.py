@@ -4,6 +4,7 @@ import json
 import subprocess
 import sys
 from collections.abc import Iterator
+from datetime import UTC, datetime
 from pathlib import Path
 
 import httpx
@@ -12,6 +13,7 @@ import pytest
 
 from api_node import is_ready
 from devnet_process import find_program, require_program, run_command, run_devnet, wait_until
+from lag_refusals import repeating_client
 from ports import find_free_port
 from qledger import Client, Receipt, Settled, Transfer
 from qledger.devnet import Devnet
@@ -58,15 +60,20 @@ def proxy_url(devnet: Devnet, tmp_path: Path) -> Iterator[str]:
 
 
 def fetch_path(url: str, path: str) -> httpx.Response:
-    return httpx.get(url + path, trust_env=False, timeout=30).raise_for_status()
+    return repeating_client.get(url + path).raise_for_status()
 
 
 def test_every_read_works_behind_nginx(proxy_url: str) -> None:
     genesis_time_ms = fetch_path(proxy_url, "/v1/blocks/0").json()["time_ms"]
+    queries = {
+        "/v1/height": f"?time_ms={genesis_time_ms}",
+        "/v1/accounts/1/balance": "?height=1",
+        "/v1/ancestry": "?heights=1,2",
+    }
     for path, methods in fetch_path(proxy_url, "/v1/openapi.json").json()["paths"].items():
         path = path.replace("transactions/{id}", f"transactions/{'0' * 64}")
         path = path.replace("{id}", "1").replace("{height}", "1")
-        path += {"/v1/height": f"?time_ms={genesis_time_ms}", "/v1/accounts/1/balance": "?height=1"}.get(path, "")
+        path += queries.get(path, "")
         if "get" in methods and path != "/v1/stream" and "{" not in path:
             fetch_path(proxy_url, path)
     assert "qledger" in fetch_path(proxy_url, "/").text
@@ -74,7 +81,7 @@ def test_every_read_works_behind_nginx(proxy_url: str) -> None:
 
 @pytest.mark.parametrize(("method", "body"), [("GET", None), ("POST", {"accounts": MANY_ACCOUNTS})])
 def test_nginx_does_not_buffer_the_stream(proxy_url: str, method: str, body: object) -> None:
-    with httpx.stream(method, f"{proxy_url}/v1/stream", json=body, trust_env=False, timeout=10) as response:
+    with repeating_client.stream(method, f"{proxy_url}/v1/stream", json=body, timeout=10) as response:
         assert "event: block" in response.raise_for_status().iter_lines()
 
 
@@ -82,7 +89,7 @@ def test_member_exports_work_behind_nginx(devnet: Devnet, proxy_url: str) -> Non
     run_command(devnet, "membership", "propose", "member", "bank", "--account=10")
     run_command(devnet, "account", "join", "12", "--member=1")
     assert fetch_path(proxy_url, "/v1/members/1/balances?format=csv").text.split()[1] == "12,1000000000,0,1"
-    with httpx.stream("GET", f"{proxy_url}/v1/members/1/stream?after_height=0", trust_env=False, timeout=30) as stream:
+    with repeating_client.stream("GET", f"{proxy_url}/v1/members/1/stream?after_height=0", timeout=30) as stream:
         assert json.loads(next(filter(None, stream.iter_lines())))["kind"] == "join_member"
     with Client(devnet.genesis, [proxy_url]) as client:
         assert list(client.cutoff.get_member_snapshot(1, client.get_latest_header().height).balances) == [12]
@@ -104,10 +111,11 @@ def test_pay_and_bench_work_behind_nginx(devnet: Devnet, proxy_url: str, tmp_pat
 
     account, key = devnet.open_funded_account(100_000_000)
     key.write_file(tmp_path / "account.key")
-    rows = "".join(f"2,{amount}\n" for amount in range(1, TRANSFER_COUNT + 1))
-    (tmp_path / "batch.csv").write_text(f"to,amount\n{rows}")
+    rows = "".join(f"{amount},2,{amount}\n" for amount in range(1, TRANSFER_COUNT + 1))
+    (tmp_path / "batch.csv").write_text(f"id,to,amount\n{rows}")
     total = sum(range(TRANSFER_COUNT + 1))
-    run_qledger("pay", "batch.csv", "--batch-id=b", f"--from={account}", "--key=account.key", f"--total={total}")
+    batch = ["--batch-id=b", f"--created-at={datetime.now(UTC).isoformat()}"]
+    run_qledger("pay", "batch.csv", *batch, f"--from={account}", "--key=account.key", f"--total={total}")
     (tmp_path / "trace.csv").write_text("0,0,3,4,1,\n" * TRANSFER_COUNT)
     assert json.loads(run_qledger("bench", "--trace=trace.csv", "--json"))["settled"] == TRANSFER_COUNT
 

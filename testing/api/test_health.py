@@ -10,6 +10,7 @@ import subprocess
 import time
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
+from datetime import UTC, datetime
 from pathlib import Path
 from typing import Any
 
@@ -28,6 +29,7 @@ from devnet_process import (
     signal_nodes,
     wait_until,
 )
+from lag_refusals import repeating_client
 from ports import find_free_port
 from qledger.devnet import Devnet
 
@@ -59,6 +61,12 @@ def fetch_json(url: str, path: str) -> Any:
 
 def get_config_path(devnet: Devnet, node_index: int = TESTED_NODE) -> Path:
     return devnet.directory / f"nodes/{node_index}/node.toml"
+
+
+def reload_tree_program(devnet: Devnet, path: str | Path, *arguments: str) -> subprocess.CompletedProcess[str]:
+    with get_config_path(devnet).open("a") as config_file:
+        config_file.write(f"\n[executors.tree]\npath = {json.dumps(str(path))}\narguments = {json.dumps(arguments)}\n")
+    return run_program("node", "reload", "--config", get_config_path(devnet))
 
 
 def replace_key_setting(config_path: Path, setting: str) -> None:
@@ -208,11 +216,12 @@ def test_signed_declaration_is_private(devnet: Devnet, tmp_path: Path) -> None:
 
 
 def test_control_characters_in_files_do_not_reach_the_terminal(devnet: Devnet, tmp_path: Path) -> None:
+    created_at = f"--created-at={datetime.now(UTC).isoformat()}"
     path, controls = tmp_path / "input", "\x1b\x07\x9b\u202e"
     for content, arguments in [
         (
-            f"from,marker{controls},amount\n1,2,3\n",
-            ["pay", f"--devnet={devnet.directory}", "--batch-id=b", "--total=3"],
+            f"id,from,marker{controls},amount\n1,1,2,3\n",
+            ["pay", f"--devnet={devnet.directory}", "--batch-id=b", "--total=3", created_at],
         ),
         (json.dumps(f"marker{controls}") + " = 1\n", ["node", "check", "--config"]),
     ]:
@@ -222,12 +231,7 @@ def test_control_characters_in_files_do_not_reach_the_terminal(devnet: Devnet, t
 
 
 def test_control_characters_from_an_executor_do_not_reach_the_log(devnet: Devnet) -> None:
-    program = [
-        "--program=/bin/sh",
-        "--program-argument=-c",
-        "--program-argument=printf '\\033c%s\\n' $((6*7))marker >&2",
-    ]
-    run_program("swap", "--config", get_config_path(devnet), *program)
+    reload_tree_program(devnet, "/bin/sh", "-c", "printf '\\033c%s\\n' $((6*7))marker >&2")
     log_path = get_config_path(devnet).with_name("node.log")
     wait_until(lambda: "42marker" in log_path.read_text())
     assert "\x1b" not in log_path.read_text()
@@ -270,7 +274,7 @@ def test_validator_whose_signer_hangs_reports_it(devnet: Devnet) -> None:
 def test_validator_whose_executor_cannot_restart_is_not_ready(devnet: Devnet, tmp_path: Path) -> None:
     url, program_path = devnet.urls[TESTED_NODE], tmp_path / "executor"
     shutil.copy(find_program("qledger-executor-tree"), program_path)
-    run_program("swap", "--config", get_config_path(devnet), "--program", program_path).check_returncode()
+    reload_tree_program(devnet, program_path).check_returncode()
     list_command = ["pgrep", "--parent", str(read_node_entry(devnet, TESTED_NODE)["pid"]), "--exact", "executor"]
     wait_until(lambda: subprocess.run(list_command).returncode == 0)
     wait_until_voting(devnet)
@@ -281,7 +285,7 @@ def test_validator_whose_executor_cannot_restart_is_not_ready(devnet: Devnet, tm
 
 
 def test_stream_of_an_isolated_node_ends_with_an_error(devnet: Devnet) -> None:
-    with httpx.stream("GET", f"{devnet.urls[TESTED_NODE]}/v1/stream", trust_env=False, timeout=20) as stream:
+    with repeating_client.stream("GET", f"{devnet.urls[TESTED_NODE]}/v1/stream", timeout=20) as stream:
         signal_nodes(devnet, signal.SIGKILL, 0, 1, 2)
         lines = stream.iter_lines()
         wait_until(lambda: '"partitioned"' in next(lines), 20)
@@ -309,9 +313,10 @@ def test_observer_serves_reads_and_blames_no_validator(
         wait_until(lambda: bool(fetch_json(url, "/v1/status")))
         unlisted_status = fetch_json(url, "/v1/status")
         run_command(devnet, "transfer", "--from=1", "--to=2", "--amount=1")
+        height = repeating_client.get(f"{devnet.urls[1]}/v1/accounts/2").json()["height"]
         observers_path.write_text(f"auditor {key}")
         wait_until(lambda: fetch_json(url, "/v1/status")["state"] == "live", 40)
-        assert fetch_json(url, "/v1/accounts/2?min_height=0")["balance"] == "1000000001"
+        assert repeating_client.get(f"{url}/v1/accounts/2?min_height={height}").json()["balance"] == "1000000001"
         report = fetch_json(url, "/v1/halt")
         assert (report["unavailable_operators"], report["margin_stake"]) == ([], None)
         assert "network.observers_file" in unlisted_status["problem"]

@@ -1,4 +1,4 @@
-"""The backup, restore and replaced-disk procedures of docs/storage.md, with and without an archive store."""
+"""The backup, restore and replaced-disk procedures of docs/operating/storage.md, with and without an archive store."""
 
 import os
 import shutil

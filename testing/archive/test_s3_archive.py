@@ -12,7 +12,9 @@ import httpx
 import pytest
 
 from api_node import restart_node
+from cluster_clients import format_current_time
 from devnet_process import find_program, run_devnet, wait_until
+from lag_refusals import repeating_client
 from qledger.devnet import Devnet
 from s3_server import ACCESS_KEY_ID, BUCKET, SECRET_ACCESS_KEY, S3Server, run_s3_server
 
@@ -26,7 +28,7 @@ class Network:
     server: S3Server
 
     def send_request(self, path: str) -> httpx.Response:
-        return httpx.get(self.devnet.urls[0] + path, trust_env=False, timeout=30)
+        return repeating_client.get(self.devnet.urls[0] + path, timeout=30)
 
     def read_json(self, path: str) -> Any:
         return self.send_request(path).raise_for_status().json()
@@ -100,7 +102,8 @@ def check_audit(network: Network) -> None:
 
 
 def test_pruned_history_is_served_and_audited_across_a_restart_and_an_outage(network: Network) -> None:
-    network.run_command("transfer", "--from=1", "--to=2", "--amount=700", f"--reference={REFERENCE}")
+    order_options = f"--reference={REFERENCE}", f"--created-at={format_current_time()}"
+    network.run_command("transfer", "--from=1", "--to=2", "--amount=700", *order_options)
     receipt = network.read_json(f"/v1/accounts/1/payments/{REFERENCE}")["receipt"]
     wait_until(lambda: network.get_first_stored_height() > receipt["height"], TIMEOUT_S)
     check_first_payment(network, receipt)

@@ -7,18 +7,18 @@ use std::{env, fs};
 
 use anyhow::{Context, Result, ensure};
 
-/// Holds several bugs, which `src/version_2.rs` lists, while each file in `patches` holds one.
-const VERSION_2_PATCH: &str = "version-2.patch";
+/// Each holds several bugs, which `src/version_N.rs` lists, while each file in `patches` holds one.
+const VERSION_PATCHES: [&str; 2] = ["version-2.patch", "version-4.patch"];
 
 /// File contents by file name.
 type Sources = BTreeMap<String, String>;
 
 fn main() -> Result<()> {
     println!("cargo::rerun-if-changed=patches");
-    println!("cargo::rerun-if-changed={VERSION_2_PATCH}");
+    VERSION_PATCHES.iter().for_each(|path| println!("cargo::rerun-if-changed={path}"));
     write_crate("none", read_sources("flat")?)?;
     let paths = fs::read_dir("patches")?.map(|entry| entry.map(|entry| entry.path()));
-    for path in paths.chain([Ok(VERSION_2_PATCH.into())]) {
+    for path in paths.chain(VERSION_PATCHES.map(|path| Ok(path.into()))) {
         let path = path?;
         let name = path.file_stem().context("a patch has no file name")?.to_string_lossy();
         let sources = apply_patch(&fs::read_to_string(&path)?);
@@ -28,7 +28,7 @@ fn main() -> Result<()> {
 }
 
 fn read_sources(implementation: &str) -> Result<Sources> {
-    let directory = Path::new("../../executors").join(implementation).join("src");
+    let directory = Path::new("../../independent/executors").join(implementation).join("src");
     println!("cargo::rerun-if-changed={}", directory.display());
     let mut sources = Sources::new();
     for entry in fs::read_dir(&directory).with_context(|| format!("cannot list {}", directory.display()))? {
@@ -46,8 +46,9 @@ fn apply_patch(text: &str) -> Result<Sources> {
         let section = section.concat();
         let patch = diffy::Patch::from_str(&section)?;
         let path = patch.modified().context("a section names no file")?;
-        let (implementation, file_name) = (path.strip_prefix("b/executors/").and_then(|rest| rest.split_once("/src/")))
-            .with_context(|| format!("path {path} is not b/executors/NAME/src/FILE"))?;
+        let (implementation, file_name) =
+            (path.strip_prefix("b/independent/executors/").and_then(|rest| rest.split_once("/src/")))
+                .with_context(|| format!("path {path} is not b/independent/executors/NAME/src/FILE"))?;
         if sources.is_empty() {
             sources = read_sources(implementation)?;
         }

@@ -4,19 +4,25 @@ import os
 import re
 import shlex
 import subprocess
-import sys
 from pathlib import Path
 
 import pytest
 
-from devnet_process import find_program
+from devnet_process import find_memory_directory, find_program
 
 SEED = 1
 TIMEOUT_SECONDS = 900
-# These scenarios limit wall-clock times and have no disk fault. Beside other tests, one fsync can take seconds.
-TIMED_SCENARIOS = {"byzantine-collectors", "client-failover", "overload", "standing-swap", "withheld-batches"}
-MEMORY_DIRECTORY = Path("/dev/shm")
-MIN_FREE_MEMORY_BYTES = 4 << 30
+# These scenarios limit wall-clock times and have no disk fault.
+TIMED_SCENARIOS = {
+    "byzantine-collectors",
+    "client-failover",
+    "maintenance",
+    "overload",
+    "standing-swap",
+    "withheld-batches",
+}
+FULL_WINDOW_ARGUMENTS = "version-4-bugs --case ignored-window-limit"
+PATCHED_SCENARIO = "faulty-node"
 
 
 def list_run_arguments() -> list[str]:
@@ -33,16 +39,9 @@ def list_run_arguments() -> list[str]:
     return [*cases_by_name, *(f"{name} {case}" for name, cases in cases_by_name.items() for case in cases[1:])]
 
 
-def is_memory_directory_usable() -> bool:
-    if sys.platform != "linux" or not os.access(MEMORY_DIRECTORY, os.W_OK):
-        return False
-    status = os.statvfs(MEMORY_DIRECTORY)
-    return status.f_bavail * status.f_frsize >= MIN_FREE_MEMORY_BYTES and not status.f_flag & os.ST_NOEXEC
-
-
 def build_environment(scenario_name: str) -> dict[str, str]:
-    uses_memory = scenario_name in TIMED_SCENARIOS and is_memory_directory_usable()
-    return os.environ | ({"TMPDIR": str(MEMORY_DIRECTORY)} if uses_memory else {})
+    directory = find_memory_directory() if scenario_name in TIMED_SCENARIOS else None
+    return os.environ | ({"TMPDIR": str(directory)} if directory else {})
 
 
 def summarize_failure(output: str) -> str:
@@ -61,12 +60,42 @@ def run_scenario(arguments: str, environment: dict[str, str], capfd: pytest.Capt
         pytest.fail(f"exit status {exit_status}: {summarize_failure(output)}\n{shlex.join(command)}", pytrace=False)
 
 
-@pytest.mark.parametrize("arguments", list_run_arguments())
+def list_cases() -> list[object]:
+    return [
+        pytest.param(arguments, marks=[pytest.mark.timed] if arguments.split()[0] in TIMED_SCENARIOS else [])
+        for arguments in list_run_arguments()
+        if arguments != FULL_WINDOW_ARGUMENTS and arguments.split()[0] != PATCHED_SCENARIO
+    ]
+
+
+@pytest.mark.parametrize("arguments", list_cases())
 def test_scenario_passes(arguments: str, capfd: pytest.CaptureFixture[str]) -> None:
-    run_scenario(arguments, build_environment(arguments.split()[0]), capfd)
+    name = arguments.split()[0]
+    options = " --ignore-speed-goals" if name in TIMED_SCENARIOS else ""
+    run_scenario(arguments + options, build_environment(name), capfd)
 
 
-@pytest.mark.extended("needs a disk that no other test writes")
+@pytest.mark.extended("executes 4.2 million orders, the least window_limit")
+def test_full_window_scenario_passes(capfd: pytest.CaptureFixture[str]) -> None:
+    run_scenario(FULL_WINDOW_ARGUMENTS, dict(os.environ), capfd)
+
+
+@pytest.mark.extended("starts a guard process for each start of a simulated signer")
+def test_guard_agrees_with_each_simulated_signer() -> None:
+    subprocess.run([find_program("qledger-guard-tests"), "simulate", "--seed-count=100"], check=True)
+
+
+@pytest.mark.extended("builds a patched node")
+def test_guards_stop_each_seeded_node_bug() -> None:
+    subprocess.run([Path(__file__).parents[1] / "guard/run-faulty-node"], check=True)
+
+
+@pytest.mark.extended("needs an idle machine")
 @pytest.mark.parametrize("name", sorted(TIMED_SCENARIOS))
-def test_timed_scenario_passes_on_disk(name: str, capfd: pytest.CaptureFixture[str]) -> None:
+def test_timed_scenario_meets_its_speed_goal_on_disk(name: str, capfd: pytest.CaptureFixture[str]) -> None:
     run_scenario(name, dict(os.environ), capfd)
+
+
+@pytest.mark.extended("sends 1,000,000 payments, and needs 11 GB of disk")
+def test_full_gateway_day_passes() -> None:
+    subprocess.run([find_program("qledger-chaos"), "run", "gateway-day", f"--seed={SEED}"], check=True)

@@ -73,6 +73,16 @@ connection = http.client.HTTPConnection(url.removeprefix("http://"))
 connection.request("GET", "/metrics")
 print(connection.getresponse().read().decode())'
 """
+LOSE_SIGNING_RECORDS = """
+qledger transfer --from 5 --to 6 --amount 1
+kill -9 $(python3 -c 'import json; print(*(node["pid"] for node in json.load(open("devnet/devnet.json"))["nodes"]))')
+until [ "$(grep -c exited devnet.log)" -ge 4 ]; do sleep 0.2; done
+for index in 0 1 2 3; do
+    rm devnet/nodes/$index/data/signing
+    qledger node run --config devnet/nodes/$index/node.toml > node-$index.log 2>&1 &
+done
+until [ "$(grep -l 'restart manifest' node-?.log | wc -l)" = 4 ]; do sleep 0.2; done
+"""
 LOSE_NODE_AND_DISK = """
 python3 -c 'import json; print(*(node["pid"] for node in json.load(open("devnet/devnet.json"))["nodes"][2:]))' > pids
 kill -9 $(cat pids)
@@ -84,7 +94,8 @@ sleep 2
 
 
 def read_guide(name: str) -> str:
-    return (REPOSITORY / "docs" / name).read_text()
+    (path,) = (REPOSITORY / "docs").rglob(name)
+    return path.read_text()
 
 
 def read_runbook_section(title: str) -> str:
@@ -125,7 +136,9 @@ def check_blocks(markdown: str, directory: Path, setup: str = "", final_check: s
             assert any(re.fullmatch(pattern, line) for line in lines), f"{command}lacks {expected_line!r}:\n{output}"
 
 
-@pytest.mark.parametrize("name", ["member-guide.md", "operator-guide.md", "auditor-guide.md"])
+@pytest.mark.parametrize(
+    "name", ["member-guide.md", "banking.md", "operator-guide.md", "auditor-guide.md", "gateway.md"]
+)
 def test_guide(name: str, tmp_path: Path) -> None:
     check_blocks(read_guide(name), tmp_path)
 
@@ -160,7 +173,20 @@ def test_runbook_rejoins_after_a_lost_disk(tmp_path: Path) -> None:
     check_blocks(read_runbook_section("Validators are missing"), tmp_path, setup, EXPECT_ONE_SETTLEMENT)
 
 
+def test_recovery_guide_restarts_the_chain(tmp_path: Path) -> None:
+    setup = START_DEVNET.format(options="--set replica.restart_delay_ms=0", node_index=0) + LOSE_SIGNING_RECORDS
+    approve_others = (
+        "for key in devnet/operators/*; do qledger restart approve restart.json --operator-key $key; done\n"
+    )
+    markdown = read_guide("recovery.md").replace(
+        "qledger restart apply restart", approve_others + "qledger restart apply restart"
+    )
+    check_blocks(markdown, tmp_path, setup, "qledger transfer --from 5 --to 6 --amount 666 --timeout 90\n")
+
+
 def test_alert_rules_name_exported_metrics(tmp_path: Path) -> None:
     metrics = run_script(START_DEVNET.format(options="", node_index=0) + FETCH_METRICS, tmp_path)
     used_names = set(re.findall(r"qledger_\w+", (REPOSITORY / "deploy/alerts.yml").read_text()))
+    # Only a spare has this series, and testing/system/failover reads it.
+    used_names.remove("qledger_spare_ready")
     assert used_names and used_names <= set(re.findall(r"^qledger_\w+", metrics, re.MULTILINE))

@@ -14,12 +14,13 @@ import sys
 import tempfile
 import uuid
 from collections import defaultdict
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import ExitStack, closing
 from pathlib import Path
 from typing import Any, NamedTuple, Self
 
 from devnet_process import find_program
+from lag_refusals import is_lag_refusal, repeat_while_refused
 from polling import SETUP_TIMEOUT_S, poll_until, wait_for_value
 from ports import iterate_free_ports
 
@@ -32,6 +33,8 @@ DEFAULT_SETTINGS: dict[str, object] = {
     "network.observers_file": "observers.txt",
     **{f"threads.{pool}": 2 for pool in ("io", "verification", "sync", "executor")},
 }
+# An earlier program refuses these keys. The default delay would add a minute to each restart of the chain (F13).
+CURRENT_PROGRAM_SETTINGS: dict[str, object] = {"replica.restart_delay_ms": 0}
 
 
 class Response(NamedTuple):
@@ -48,6 +51,11 @@ def send_request(url: str, path: str, body: bytes | None = None, headers: Mappin
             return Response(response.status, response.read())
     except (OSError, http.client.HTTPException):
         return Response(0, b"")
+
+
+def wait_for_answer(send_request: Callable[[], Response]) -> Response:
+    """Return the first response that is no refusal of a node that is behind."""
+    return repeat_while_refused(send_request, lambda response: is_lag_refusal(*response))
 
 
 def finish_command(process: subprocess.Popen[str]) -> subprocess.CompletedProcess[str]:
@@ -77,7 +85,8 @@ class Cluster:
         self._ports = iterate_free_ports(self.resources)
         self.mesh_addresses: dict[int, str] = defaultdict(self.reserve_address)
         self.api_addresses: dict[int, str] = defaultdict(self.reserve_address)
-        self._settings: dict[int, dict[str, object]] = defaultdict(DEFAULT_SETTINGS.copy)
+        settings = DEFAULT_SETTINGS | ({} if program else CURRENT_PROGRAM_SETTINGS)
+        self._settings: dict[int, dict[str, object]] = defaultdict(settings.copy)
         self._generate_options = [f"--validators={validator_count}", f"--accounts={account_count}"]
         self._generate_options += [f"--block-interval-ms={interval_ms}", *generate_options]
 
@@ -140,6 +149,16 @@ class Cluster:
             (directory / "observers.txt").touch()
             lines = (f"{key} = {json.dumps(value, default=str)}\n" for key, value in items if value is not None)
             (directory / "node.toml").write_text("".join(lines))
+
+    def configure_program(self, index: int, name: str, path: object, *arguments: object) -> None:
+        """Name the program of the implementation `name` in node.toml. The path None selects the built-in one."""
+        values = {"path": path, "arguments": list(arguments) or None}
+        self.configure_nodes({f"executors.{name}.{key}": value for key, value in values.items()}, index)
+
+    def replace_program(self, index: int, name: str, path: object, *arguments: object) -> None:
+        """Like `configure_program`, and reload the running node."""
+        self.configure_program(index, name, path, *arguments)
+        self.run_command(f"node reload --config=nodes/{index}/node.toml")
 
     # Processes
 
@@ -230,20 +249,22 @@ class Cluster:
         urls = ",".join(map(self.get_url, nodes))
         self.start_process("bench", self.program, "bench", f"--node={urls}", *options.split())
 
-    def submit_change(self, proposal: str, approvers: Sequence[int] = (0, 1)) -> subprocess.CompletedProcess[str]:
+    def submit_change(
+        self, proposal: str, approvers: Sequence[int] = (0, 1), timeout_s: int = 60
+    ) -> subprocess.CompletedProcess[str]:
         """Propose, approve and submit a change. Return the result of the first failed command, or of the last one."""
         path = f"change-{uuid.uuid4()}.json"
         commands = [[f"{proposal} --output={path}"]]
         for index in approvers:
             commands.append([f"membership approve {path} --operator-key", str(self.get_operator_key_path(index))])
-        commands.append([f"membership submit {path} --config=nodes/{approvers[0]}/node.toml"])
+        commands.append([f"membership submit {path} --config=nodes/{approvers[0]}/node.toml --timeout={timeout_s}"])
         for command in commands:
             if (result := self.try_command(*command, nodes=approvers[:1])).returncode != 0:
                 break
         return result
 
     def record_change(self, proposal: str, approvers: Sequence[int] = (0, 1)) -> None:
-        """Repeat `submit_change`, which is refused while a validator is not ready."""
+        """Repeat `submit_change`, until the change is in effect."""
         wait_for_value(lambda: self.submit_change(proposal, approvers).returncode == 0)
 
     def permit_rejoin(self, index: int) -> subprocess.CompletedProcess[str]:
@@ -257,6 +278,10 @@ class Cluster:
 
     def send_request(self, index: int, path: str, body: bytes | None = None) -> Response:
         return send_request(self.get_url(index), path, body)
+
+    def wait_for_answer(self, index: int, path: str, body: bytes | None = None) -> Response:
+        """Use this instead of `send_request` to assert on the answer of a healthy node."""
+        return wait_for_answer(lambda: self.send_request(index, path, body))
 
     def get_json(self, index: int, path: str) -> Any:
         """Return an empty dictionary unless the status is 200."""

@@ -2,6 +2,7 @@
 
 import json
 import struct
+import time
 import uuid
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
@@ -13,10 +14,20 @@ from api_node import encode_batch
 from cluster import Cluster
 from devnet_keys import GenesisAccountKey
 from polling import wait_for_value
-from qledger import Action, Client, Payment, SecretKey, Transaction, Transfer, read_genesis, sign_transaction
+from qledger import (
+    Action,
+    Client,
+    Payment,
+    SecretKey,
+    Transaction,
+    Transfer,
+    generate_reference,
+    read_genesis,
+    sign_transaction,
+)
 from qledger.transactions import sign_bulk
 
-OUTCOMES = ["pending", "settled", "rejected", "expired", "unknown", "refused", "earlier_result"]
+OUTCOMES = ["pending", "settled", "rejected", "expired", "unknown", "refused", "other_body"]
 BODY_BYTES = 112
 UNIT_TRANSFER = Transfer(1, 1)
 
@@ -34,18 +45,15 @@ class Sender:
     key_path: Path | None = None
 
     def create_payment(self, action: Action = UNIT_TRANSFER) -> Payment:
-        return Payment(self.id, uuid.uuid4(), action, created_at=datetime.now(UTC))
+        return Payment(self.id, generate_reference(), action)
 
-    def sign_transaction(
-        self, height: int, action: Action = UNIT_TRANSFER, lifetime: int = 1000, **options: Any
-    ) -> Transaction:
-        return sign_transaction(
-            self.chain_id, self.key, self.id, action, height + lifetime, unused_through=height, **options
-        )
+    def sign_transaction(self, action: Action = UNIT_TRANSFER, **options: Any) -> Transaction:
+        """`options` are `reference`, `created_at` and `deadline_ms`. By default it is a new order."""
+        return sign_transaction(self.chain_id, self.key, self.id, action, **options)
 
-    def sign_transfers(self, height: int, row_count: int) -> Sequence[Transaction]:
-        """One bulk of transfers with random references."""
-        body = self.sign_transaction(height).data[:BODY_BYTES]
+    def sign_transfers(self, row_count: int, **options: Any) -> Sequence[Transaction]:
+        """One bulk of transfers with random references and one creation time."""
+        body = self.sign_transaction(**options).data[:BODY_BYTES]
         return sign_bulk(self.chain_id, self.key, [randomize_reference(body) for _ in range(row_count)])
 
 
@@ -55,6 +63,19 @@ def randomize_reference(body: bytes) -> bytes:
 
 def format_current_time() -> str:
     return datetime.now(UTC).strftime("%Y-%m-%dT%H:%M:%SZ")
+
+
+def wait_for_expiry(cluster: Cluster, index: int = 0) -> None:
+    """Wait until the floor of node `index` has passed the second of every order so far."""
+    end_ms = time.time() * 1000 + 2000
+    wait_for_value(lambda: (cluster.get_status(index, "floor_ms") or 0) > end_ms)
+
+
+def upgrade_rules(cluster: Cluster, options: str = "") -> None:
+    """Activate rule version 4, and wait until the current second is above its first floor."""
+    cluster.record_change(f"upgrade {options}")
+    floor_ms = wait_for_value(lambda: cluster.get_status(0, "floor_ms"))
+    time.sleep(max(0, floor_ms / 1000 + 1 - time.time()))
 
 
 def get_chain_id(cluster: Cluster) -> bytes:
@@ -95,7 +116,7 @@ def submit_transactions(
     cluster: Cluster, index: int, transactions: Sequence[Transaction], wait_ms: int = 0
 ) -> list[SubmissionResult]:
     """Send one request. After an HTTP error, each outcome names its status."""
-    path = f"/v1/transactions/batch?wait_ms={wait_ms}&allow_incomplete_history=true"
+    path = f"/v1/transactions/batch?wait_ms={wait_ms}"
     request = encode_batch(transactions[0].chain_id, [transaction.data for transaction in transactions])
     status, body = cluster.send_request(index, path, request)
     if status != 200:

@@ -1,19 +1,26 @@
 """Operators' procedures and incidents on a `Cluster`."""
 
+import json
 import os
 import shutil
 import sys
 from collections.abc import Iterable
+from contextlib import nullcontext
 from pathlib import Path
 
 from cluster import Cluster
+from cluster_restart import restore_backups, take_backups
+from cluster_restore import hide_objects
 from devnet_process import find_program
-from polling import wait_for_value
+from polling import poll_until, wait_for_value
 from process_faults import build_fixed_clock_environment
+
+# `SIGNAL_AMOUNT` of testing/chaos/src/byzantine/equivocation.rs.
+EQUIVOCATION_SIGNAL_AMOUNT = 31_337
 
 
 def get_earlier_program(variable: str = "QLEDGER_PREVIOUS_PROGRAM") -> Path:
-    assert variable in os.environ, f"set {variable} as docs/testing.md describes"
+    assert variable in os.environ, f"set {variable} as docs/internals/testing.md describes"
     return Path(os.environ[variable]).absolute()
 
 
@@ -54,7 +61,10 @@ def add_observer(cluster: Cluster, observer_index: int) -> None:
 
 
 def configure_remote_signer(cluster: Cluster, address: str, *indexes: int, validator: int = 0) -> list[object]:
-    """Let the nodes `indexes` run `validator` through a signer at `address`, and return the signer's command."""
+    """Let the nodes `indexes` run `validator` through a signer at `address`, and return the signer's command.
+
+    The first is assigned. If there are spares, every validator and each of `indexes` lists them all as observers.
+    """
     key_path = f"nodes/{validator}/validator.key"
     validator_key = cluster.run_command(f"key show {key_path}")
     command: list[object] = [cluster.program, "signer", "--genesis=genesis.json", f"--key={key_path}"]
@@ -62,7 +72,12 @@ def configure_remote_signer(cluster: Cluster, address: str, *indexes: int, valid
     for index in indexes:
         settings = {"address": address, "validator_key": validator_key, "client_key_path": "client.key"}
         cluster.configure_nodes({"key_path": None, **{f"signer.{key}": settings[key] for key in settings}}, index)
-        command += ["--client-key", cluster.run_command(f"key generate nodes/{index}/client.key")]
+        client_key = cluster.run_command(f"key generate nodes/{index}/client.key")
+        command += ["--client-key", client_key]
+        for peer in {*cluster.indexes, *indexes} if len(indexes) > 1 else ():
+            cluster.configure_nodes({}, peer)
+            with (cluster.get_node_directory(peer) / "observers.txt").open("a") as file:
+                file.write(f"node-{index} {client_key}\n")
     return command
 
 
@@ -100,7 +115,8 @@ def prepare_rotation(cluster: Cluster, index: int) -> None:
 
 def rotate_validator_key(cluster: Cluster, index: int) -> None:
     prepare_rotation(cluster, index)
-    cluster.run_command("membership submit rotation.json --config=nodes/1/node.toml")
+    key_option = f"--validator-key=nodes/{index}/next.key"
+    cluster.run_command("membership submit rotation.json --config=nodes/1/node.toml", key_option)
     (cluster.directory / "rotation.json").unlink()
     cluster.restart_node(index, {"key_path": "next.key"})
     cluster.wait_until_voting(index)
@@ -129,48 +145,42 @@ def list_evidence(cluster: Cluster, index: int) -> list[tuple[int, str, int | No
 
 
 def cause_double_proposal(cluster: Cluster) -> list[int]:
-    """Make validators sign the rounds of one height twice, and return the heights that record evidence."""
-    cluster.stop_processes(2, 3)
-    wait_for_round(cluster, 0, 8)
-    cluster.stop_processes(0, 1)
-    for index in cluster.indexes:
-        # Only validator 1 keeps the first proposals.
-        for name in ["signing", "disputed-block"] + ["proposals", "lost-proposals"] * (index != 1):
-            (cluster.get_data_directory(index) / name).unlink(missing_ok=True)
-    cluster.start_nodes(*cluster.indexes)
-    wait_for_value(lambda: all(map(cluster.is_ready, cluster.indexes)))
-    cluster.wait_for_blocks(0, 21)
-    return [height for _, _, height in list_evidence(cluster, 0) if height]
+    """Make validator 2 send a second proposal only to validator 1, and return the heights that record the evidence."""
+    plan = {"byzantine": [2], "second_side": [1], "timing": "AfterFinality", "omits_evidence": False}
+    options = "--config=nodes/2/node.toml", f"--behavior={json.dumps({'equivocation': plan})}"
+
+    def try_double_proposal() -> bool:
+        """The process selects one round. On a loaded machine, that round can end before its proposal."""
+        cluster.stop_processes(2)
+        cluster.start_process(2, find_program("qledger-chaos"), "byzantine-node", *options)
+        cluster.wait_until_voting(2)
+        cluster.run_command(f"transfer --from=1 --to=2 --amount={EQUIVOCATION_SIGNAL_AMOUNT}")
+        return bool(poll_until(list_recorded_heights, 20))
+
+    def list_recorded_heights() -> list[int]:
+        entries = list_evidence(cluster, 0)
+        return [height for offender, kind, height in entries if height and (offender, kind) == (2, "double_proposal")]
+
+    wait_for_value(try_double_proposal)
+    heights = list_recorded_heights()
+    cluster.restart_node(2)
+    cluster.wait_until_voting(*cluster.indexes)
+    return heights
 
 
-def rejoin_until_progress(cluster: Cluster, indexes: Iterable[int]) -> None:
-    """Repeat `node rejoin`, which has no effect on a node that is still starting, until finality resumes."""
-
-    def permit_rejoins() -> bool:
-        for index in indexes:
-            cluster.permit_rejoin(index)
-        return cluster.poll_for_blocks(0, 2, 5)
-
-    wait_for_value(lambda: all(map(cluster.get_height, indexes)))
-    if not cluster.poll_for_blocks(0, 2, 3):
-        wait_for_value(permit_rejoins)
-
-
-def build_fork(cluster: Cluster, first_length: int, second_length: int) -> None:
-    """Leave validator 3 on the first branch, and validators 0 to 2, restored from backups, on the second."""
+def build_fork(cluster: Cluster, first_length: int, second_length: int, store: Path | None = None) -> None:
+    """Leave validator 3 on the first branch, and validators 0 to 2, rolled back to snapshots, on the second."""
     cluster.start_network()
     cluster.wait_for_blocks(3, 5)
     cluster.stop_processes(0, 1, 2, 3)
-    for index in range(3):
-        cluster.copy_data_directory(index, cluster.directory / f"backup-{index}")
+    take_backups(cluster, 0, 1, 2)
     cluster.start_network()
     cluster.wait_for_blocks(3, first_length)
     cluster.stop_processes(3, 0, 1, 2)
-    for index in range(3):
-        shutil.rmtree(cluster.get_data_directory(index))
-        shutil.copytree(cluster.directory / f"backup-{index}", cluster.get_data_directory(index))
-    cluster.start_nodes(0, 1, 2)
-    rejoin_until_progress(cluster, range(3))
+    restore_backups(cluster, 0, 1, 2, is_rollback=True)
+    with hide_objects(store) if store else nullcontext():
+        cluster.start_nodes(0, 1, 2)
+        cluster.wait_until_voting(0, 1, 2)
     cluster.wait_for_blocks(0, second_length)
     cluster.start_nodes(3)
     wait_for_value(lambda: all(cluster.get_status(index, "state") == "forked" for index in range(4)))

@@ -1,4 +1,4 @@
-"""The insecure keys of a devnet's genesis accounts (crates/load/src/keys.rs)."""
+"""The insecure keys of a devnet's genesis accounts (crates/tools/load/src/keys.rs)."""
 
 from hashlib import sha512
 

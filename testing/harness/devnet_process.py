@@ -5,23 +5,29 @@ import os
 import shutil
 import signal
 import subprocess
+import sys
 import time
 import unittest
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, contextmanager, suppress
 from pathlib import Path
-from typing import Any
+from typing import Any, NoReturn
 
 from qledger.devnet import Devnet
 
 REPOSITORY = Path(__file__).resolve().parents[2]
+MEMORY_DIRECTORY = Path("/dev/shm")
+MIN_FREE_MEMORY_BYTES = 4 << 30
 
 
 def require_program(*names: str) -> str:
     """Return the path of the first of `names` that is installed, or else skip the test."""
     if path := next(filter(None, map(shutil.which, names)), None):
         return path
-    message = f"{names[0]} is not installed"
+    skip_test(f"{names[0]} is not installed")
+
+
+def skip_test(message: str) -> NoReturn:
     assert not os.environ.get("QLEDGER_TEST_NO_SKIPS"), message
     raise unittest.SkipTest(message)
 
@@ -31,6 +37,15 @@ def find_program(name: str) -> Path:
     path = Path(os.environ.get("QLEDGER_BIN_DIR", target_directory / "release")) / name
     assert path.exists(), f"{path} does not exist; run `cargo build --release --workspace` or set QLEDGER_BIN_DIR"
     return path
+
+
+def find_memory_directory() -> Path | None:
+    """For tests without a disk fault that depend on timely blocks: beside other tests, one fsync can take seconds."""
+    if sys.platform != "linux" or not os.access(MEMORY_DIRECTORY, os.W_OK):
+        return None
+    status = os.statvfs(MEMORY_DIRECTORY)
+    is_usable = status.f_bavail * status.f_frsize >= MIN_FREE_MEMORY_BYTES and not status.f_flag & os.ST_NOEXEC
+    return MEMORY_DIRECTORY if is_usable else None
 
 
 def wait_until(condition: Callable[[], bool], timeout_s: float = 60) -> None:

@@ -4,10 +4,11 @@ import struct
 import subprocess
 import sys
 import time
+from hashlib import sha256
 from pathlib import Path
 
 FRAME_HEADER = struct.Struct("<BQ")
-IMPORT_TYPE, COMMIT_TYPE, EXECUTE_TYPES = 2, 5, (8, 9)
+HELLO_TYPE, IMPORT_TYPE, COMMIT_TYPE, ATTEST_TYPE, EXECUTE_TYPES = 1, 2, 5, 14, (8, 9, 11, 13)
 RESULT_BYTES = 96
 EXECUTION_DELAY_S = 0.1
 LONG_EXECUTION_DELAY_S = 1.5
@@ -17,6 +18,7 @@ def forward_frames(program: str, fault_path: Path) -> None:
     child = subprocess.Popen([program], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
     assert child.stdin
     assert child.stdout
+    name = result = b""
     while header := sys.stdin.buffer.read(FRAME_HEADER.size):
         frame_type, length = FRAME_HEADER.unpack(header)
         payload, fault = sys.stdin.buffer.read(length), fault_path.read_text()
@@ -39,6 +41,13 @@ def forward_frames(program: str, fault_path: Path) -> None:
             fault == "wrong_root" or (fault == "wrong_root_with_outputs" and len(reply) > RESULT_BYTES)
         ):
             reply[0] ^= 1
+        name = bytes(reply[4:]) if frame_type == HELLO_TYPE else name
+        result = bytes(reply[:RESULT_BYTES]) if frame_type in EXECUTE_TYPES else result
+        # A faulty executor attests its own result (X18).
+        if frame_type == ATTEST_TYPE and fault != "wrong_attestation":
+            reply[64:] = sha256(b"qledger-attestation" + reply[:64] + result + name).digest()
+        elif frame_type == ATTEST_TYPE:
+            reply[-1] ^= 1
         sys.stdout.buffer.write(header + reply)
         sys.stdout.buffer.flush()
 

@@ -2,12 +2,14 @@
 
 import json
 import os
+import signal
 import subprocess
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import dataclass, field
+from datetime import UTC, datetime
 from pathlib import Path
 
 import httpx
@@ -22,8 +24,8 @@ ACCOUNT_COUNT = 100_000
 PROBE_COUNT = 32
 TRANSACTIONS_PER_PROBE = 4096
 FILE_ROW_COUNT, FILE_SENDER_COUNT = 1_000_000, 1000
-# A light flow is a neighbour for one minute (D3), and `pay` can take longer to prepare its rows.
-LIGHT_RENEWAL_INTERVAL_S = 15
+# Transfers per second of the light member throughout an overload.
+BACKGROUND_RATE = 10
 # The default of `nice`.
 NICE_INCREMENT = 10
 BULK_ARGUMENTS = ["bench", "--rate=1200000", "--bulk=1000"]
@@ -50,7 +52,7 @@ class Measurement:
 @contextmanager
 def run_member_devnet(directory: Path) -> Iterator[Devnet]:
     tokens_file = directory / "tokens"
-    tokens_file.write_text(f"light {LIGHT_TOKEN}\nheavy {HEAVY_TOKEN}\n")
+    tokens_file.write_text(f"light {LIGHT_TOKEN} operator\nheavy {HEAVY_TOKEN} operator\n")
     settings = [f'--set=api.tokens_file="{tokens_file}"', "--set=api.limits.transactions_per_second=10000000"]
     arguments = ["--cores-per-node=4", "--block-interval-ms=100", *settings]
     with run_devnet(directory / "devnet", *arguments, account_count=ACCOUNT_COUNT) as devnet:
@@ -76,41 +78,68 @@ def create_heavy_client() -> httpx.Client:
     return httpx.Client(headers={"Authorization": f"Bearer {HEAVY_TOKEN}"}, trust_env=False, timeout=60)
 
 
+@dataclass
+class LightTraffic:
+    """The transactions that no node paces. `sent_count` is complete once the overload has ended."""
+
+    start_time: float
+    sent_count: int = 0
+
+    def compute_max_count(self) -> float:
+        return self.sent_count + BACKGROUND_RATE * (time.monotonic() - self.start_time + 1)
+
+
 @contextmanager
-def run_overload(devnet: Devnet, name: str, seconds: int) -> Iterator[int]:
-    """Enters once the heavy flow has begun. Yields the number of light transactions that were sent until then."""
+def run_background_flow(devnet: Devnet) -> Iterator[LightTraffic]:
+    """A light flow is a neighbour at the other nodes for only 5 s (D3), and a client can take longer to start."""
+    command = build_command(devnet, LIGHT_TOKEN, [0], "bench", f"--rate={BACKGROUND_RATE}", "--seconds=3600", "--json")
+    with create_heavy_client() as client:
+        initial_count, traffic = count_admissions(client, devnet), LightTraffic(time.monotonic())
+        with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
+            try:
+                wait_until(lambda: count_admissions(client, devnet) > initial_count)
+                # Its receipts show that the blocks have light transfers again.
+                first_count = measure_light_member(devnet, 1, rate=BACKGROUND_RATE).sent_count
+                yield traffic
+                process.send_signal(signal.SIGINT)
+                traffic.sent_count += json.loads(process.communicate(timeout=120)[0])["sent"] + first_count
+            finally:
+                process.kill()
+
+
+@contextmanager
+def run_overload(devnet: Devnet, name: str, seconds: int) -> Iterator[LightTraffic]:
+    """Enters once the heavy flow has begun."""
     arguments, node_indexes = OVERLOADS[name]
     if arguments == ["pay"]:
         path = devnet.directory / "payments.csv"
         rows = (
-            f"{1 + row * FILE_SENDER_COUNT // FILE_ROW_COUNT},{2000 + row % 90_000},1\n"
+            f"{row},{1 + row * FILE_SENDER_COUNT // FILE_ROW_COUNT},{2000 + row % 90_000},1\n"
             for row in range(FILE_ROW_COUNT)
         )
-        path.write_text("from,to,amount\n" + "".join(rows))
+        path.write_text("id,from,to,amount\n" + "".join(rows))
         options = [f"--batch-id={time.time_ns()}", f"--devnet={devnet.directory}", f"--token={HEAVY_TOKEN}"]
+        options.append(f"--created-at={datetime.now(UTC).isoformat()}")
         command = [str(find_program("qledger")), "pay", str(path), f"--total={FILE_ROW_COUNT}", *options]
     else:
         command = build_command(devnet, HEAVY_TOKEN, node_indexes, *arguments, f"--seconds={seconds + 2}")
-    with create_heavy_client() as client:
-        # `pay` first sends one marker for each sender, which is a light flow (D1).
-        initial_count, light_count = count_admissions(client, devnet), FILE_SENDER_COUNT * (arguments == ["pay"])
-        renewal_time = time.monotonic() + LIGHT_RENEWAL_INTERVAL_S
+    with run_background_flow(devnet) as traffic, create_heavy_client() as client:
+        initial_count = count_admissions(client, devnet)
 
-        def has_begun() -> bool:
-            nonlocal light_count, renewal_time
-            if time.monotonic() > renewal_time:
-                light_count += measure_light_member(devnet, 1, rate=10).sent_count
-                renewal_time = time.monotonic() + LIGHT_RENEWAL_INTERVAL_S
-            return count_admissions(client, devnet) > initial_count + light_count
+        def has_further_admissions() -> bool:
+            return count_admissions(client, devnet) > initial_count + traffic.compute_max_count()
 
         # A real client has its own machine, so the heavy flow has a lower priority than the nodes.
         # `pay` gets it only after preparing its rows, because other tests would starve that phase.
         prefix = [] if arguments == ["pay"] else ["nice"]
         with run_process(*prefix, *command, process_group=0) as process_id:
-            wait_until(lambda: count_admissions(client, devnet) > initial_count)
-            wait_until(has_begun)
+            if arguments == ["pay"]:
+                # It first sends one batch record for each sender, which is a light flow (D1).
+                wait_until(has_further_admissions)
+                traffic.sent_count += FILE_SENDER_COUNT
+            wait_until(has_further_admissions)
             os.setpriority(os.PRIO_PGRP, process_id, os.getpriority(os.PRIO_PROCESS, 0) + NICE_INCREMENT)
-            yield light_count
+            yield traffic
 
 
 def measure_light_member(

@@ -1,4 +1,4 @@
-"""Checks the result files of a batch against the transfers on the ledger. It reads no marker and no journal."""
+"""Checks the result files of a batch against the transfers on the ledger. It reads no batch record."""
 
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple
@@ -35,6 +35,8 @@ def is_consistent(settlement: Settlement | None, reports: Sequence[Report]) -> b
             return (
                 settlement is not None and settlement.fields == report.fields and settlement.height <= report.end_height
             )
+        if report.status == "mismatch":
+            return settlement is not None and settlement.fields != report.fields
         return report.status == "unknown" or settlement is None or settlement.height > report.start_height
 
     return all(map(is_true, reports))
@@ -66,5 +68,5 @@ def check_history(
         {invoice for invoice in list_invoices(settlement) if is_consistent(settlement, list_reports(invoice))}
         for settlement in settlements
     ]
-    required = {report.invoice for report in reports if report.status == "settled"}
+    required = {report.invoice for report in reports if report.status in ("settled", "mismatch")}
     assert can_assign(sorted(candidates, key=len), required), f"a status is false: {settlements}"

@@ -12,6 +12,7 @@ from http.server import BaseHTTPRequestHandler
 from cluster import Cluster, Response, send_request
 
 LOOKUP_PATH, SUBMISSION_PATH = "/v1/payments/lookup", "/v1/transactions"
+ORDER_LOOKUP_PATH, SLOT_LOOKUP_PATH = "/v1/orders/lookup", "/v1/slots/lookup"
 
 RequestHandler = Callable[[str, bytes, Callable[[int], Response]], tuple[int, bytes] | Iterator[bytes] | None]
 
@@ -19,11 +20,12 @@ RequestHandler = Callable[[str, bytes, Callable[[int], Response]], tuple[int, by
 class Server(socketserver.ThreadingTCPServer):
     request_queue_size = 1024
     daemon_threads = True
+    allow_reuse_address = True
 
 
-def start_server(cluster: Cluster, handler: type[socketserver.BaseRequestHandler]) -> str:
+def start_server(cluster: Cluster, handler: type[socketserver.BaseRequestHandler], port: int = 0) -> str:
     """Return the server's address."""
-    server = cluster.resources.enter_context(Server(("127.0.0.1", 0), handler))
+    server = cluster.resources.enter_context(Server(("127.0.0.1", port), handler))
     threading.Thread(target=server.serve_forever, args=(0.1,), daemon=True).start()
     cluster.resources.callback(server.shutdown)
     return f"127.0.0.1:{server.server_address[1]}"
@@ -64,7 +66,7 @@ def start_http_proxy(cluster: Cluster, handle_request: RequestHandler) -> str:
 class TcpProxy:
     """Forwards connections from `address` to `target_address`, and delays what the client sends by `delay_s`."""
 
-    def __init__(self, cluster: Cluster, target_address: str, delay_s: float = 0) -> None:
+    def __init__(self, cluster: Cluster, target_address: str, delay_s: float = 0, listen_port: int = 0) -> None:
         # While this is set, connections stay open and lose all bytes, as in a partition.
         self.is_discarding = False
         self._is_refusing = False
@@ -81,7 +83,7 @@ class TcpProxy:
                     threading.Thread(target=proxy._copy_bytes, args=(target, self.request, 0), daemon=True).start()
                     proxy._copy_bytes(self.request, target, delay_s)
 
-        self.address = start_server(cluster, Handler)
+        self.address = start_server(cluster, Handler, listen_port)
         cluster.resources.callback(self.set_refusing, True)
 
     def set_refusing(self, is_refusing: bool) -> None:

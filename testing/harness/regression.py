@@ -18,6 +18,6 @@ def check_regression() -> Iterator[None]:
         raise RegressionError(*error.args) from error
 
 
-def mark_known_bug(number: int) -> pytest.MarkDecorator:
-    """Expect a `RegressionError` and no other failure. It is not strict, because many bugs depend on timing."""
-    return pytest.mark.xfail(reason=f"known issue {number}", raises=RegressionError, strict=False)
+def mark_known_bug(number: int, *, is_strict: bool = False) -> pytest.MarkDecorator:
+    """Expect a `RegressionError` and no other failure. Set `is_strict` unless the bug depends on timing."""
+    return pytest.mark.xfail(reason=f"known issue {number}", raises=RegressionError, strict=is_strict)

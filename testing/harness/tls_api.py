@@ -15,6 +15,7 @@ from cryptography.hazmat.primitives.hashes import SHA256
 from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
 
 from cluster import Cluster, Response
+from lag_refusals import LAG_CODE_PATTERN
 from polling import wait_for_value
 
 DATA, HEADERS, RST_STREAM, SETTINGS, PING, WINDOW_UPDATE = 0, 1, 3, 4, 6, 8
@@ -65,12 +66,16 @@ class Http2Connection:
         return frame[3], frame[4], frame[9:]
 
     def count_successes(self, response_count: int, has_bodies: bool = False) -> int:
-        """Read the headers, or with `has_bodies` the whole, of `response_count` responses. Count each status 200."""
+        """Read the headers, or with `has_bodies` the whole, of `response_count` responses. Count each status 200.
+
+        A body that refuses a read because the node is behind also counts: that request was admitted and answered.
+        """
         success_count = 0
         while response_count:
             frame_type, flags, payload = self.read_frame()
             response_count -= is_stream_end(frame_type, flags) if has_bodies else frame_type in (HEADERS, RST_STREAM)
             success_count += frame_type == HEADERS and payload.startswith(STATUS_200)
+            success_count += has_bodies and frame_type == DATA and bool(LAG_CODE_PATTERN.search(payload))
         return success_count
 
     def exchange_ping(self) -> None:
@@ -90,7 +95,9 @@ class TlsNode:
         for name, content in {
             "authority.pem": self._issue_certificate(-100, 100, is_authority=True),
             "key.pem": self._key.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, NoEncryption()),
-            "tokens": "a {a}\nb {b}\nprometheus {monitoring} monitoring\n".format_map(self.tokens).encode(),
+            "tokens": "a {a} operator\nb {b} operator\nprometheus {monitoring} monitoring\n".format_map(
+                self.tokens
+            ).encode(),
         }.items():
             (self.directory / name).touch(0o600)
             (self.directory / name).write_bytes(content)

@@ -10,7 +10,7 @@ import threading
 import time
 from collections import Counter, defaultdict
 from dataclasses import asdict
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 from itertools import count
 from pathlib import Path
 
@@ -20,9 +20,11 @@ from devnet_keys import GenesisAccountKey
 from qledger import Client, Cursor, Payment, Receipt, Transfer, UnavailableError, read_genesis
 from qledger_history.chain import Chain, build_chain
 from qledger_history.history import Json, load_history
-from qledger_history.payments import PaymentIndex
+from qledger_history.orders import OrderIndex
 from qledger_history.report import Report
+from qledger_history.window import WindowTimeline
 from qledger_model.records import Status
+from qledger_model.version4.records import compute_order_key
 
 SENDERS = range(50, 100)
 ORDERS_PER_SECOND = 40
@@ -48,7 +50,13 @@ class Gateway:
 
     def __init__(self, network: Path, output_path: Path, start_time: float) -> None:
         self._genesis = read_genesis(network / "genesis.json")
-        self._urls = [node["api"] for node in json.loads((network / "devnet.json").read_text())["nodes"]]
+        self._token: str | None = None
+        self._ca_certificate: Path | None = None
+        if (network / "api.urls").exists():
+            self._urls = (network / "api.urls").read_text().split()
+            self._token, self._ca_certificate = (network / "api.tokens").read_text().split()[1], network / "api.crt"
+        else:
+            self._urls = [node["api"] for node in json.loads((network / "devnet.json").read_text())["nodes"]]
         self._keys = {sender: GenesisAccountKey(sender) for sender in SENDERS}
         self._output_directory, self._output = output_path.parent, output_path.open("ab", buffering=0)
         self._start_time, self._order_indexes = start_time, count()
@@ -56,26 +64,30 @@ class Gateway:
 
     def _create_client(self) -> Client:
         urls = random.sample(self._urls, len(self._urls))
-        return Client(self._genesis, urls, state_directory=tempfile.mkdtemp(dir=self._output_directory))
+        state_directory = tempfile.mkdtemp(dir=self._output_directory)
+        return Client(
+            self._genesis, urls, token=self._token, ca_certificate=self._ca_certificate, state_directory=state_directory
+        )
 
     def _write_record(self, record: Json) -> None:
         self._output.write(json.dumps(record).encode() + b"\n")
 
+    def _compute_created_ms(self, order_index: int) -> int:
+        return int((self._start_time + order_index / ORDERS_PER_SECOND) * 1000)
+
     def _call_client(self, call: str, order_index: int) -> Json:
         client, sender, reference = self._client, get_sender(order_index), build_reference(order_index)
-        due_time = datetime.fromtimestamp(self._start_time + order_index / ORDERS_PER_SECOND, UTC)
-        key, created_at = self._keys[sender], due_time if order_index % 3 else None
+        created_at = datetime.fromtimestamp(0, UTC) + timedelta(milliseconds=self._compute_created_ms(order_index))
+        key = self._keys[sender]
+        payment = Payment(sender, reference, Transfer(order_index % 7, order_index + 1), created_at=created_at)
         if call == "account":
             min_height, account = client.verified_height, client.get_account(sender)
             return {"outcome": "Account", "min_height": min_height, **asdict(account), "public_key": None}
         if call == "find":
-            min_height, receipt = client.verified_height, client.find_payment(sender, reference, created_at=created_at)
-            name = "Found" if receipt else "Absent"
-            return {"outcome": name, "min_height": min_height, "receipt": encode_receipt(receipt)}
-        if call == "cancel":
+            outcome = client.find_outcome(payment)
+        elif call == "cancel":
             outcome = client.cancel_payment(key, sender, reference, created_at=created_at)
         else:
-            payment = Payment(sender, reference, Transfer(order_index % 7, order_index + 1), created_at=created_at)
             outcome = client.send_payment(key, payment)
         return {"outcome": type(outcome).__name__, "receipt": encode_receipt(getattr(outcome, "receipt", None))}
 
@@ -92,7 +104,8 @@ class Gateway:
                 result = self._call_client(call, order_index)
             except Exception as error:
                 result = {"outcome": type(error).__name__, "error": str(error)}
-            self._write_record({"call": call, "order_index": order_index, **result})
+            created_ms = self._compute_created_ms(order_index)
+            self._write_record({"call": call, "order_index": order_index, "created_ms": created_ms, **result})
 
     def _follow_stream(self) -> None:
         """Records complete blocks only, so a new stream resumes at the next height."""
@@ -137,7 +150,7 @@ class RecordChecker:
         history = load_history(history_directory)
         # The scenario reports violations within the chain, a second result of one payment id included.
         self.chain = build_chain(history, Report())
-        self._payments = PaymentIndex(self.chain, history.version, Report())
+        self._orders = OrderIndex(self.chain, WindowTimeline(self.chain), Report())
         self._receipts = [list_sender_receipts(self.chain, height) for height in range(len(self.chain.blocks))]
         self._states: dict[int, list[tuple[int, int, int]]] = defaultdict(lambda: [(0, 1_000_000_000, 0)])
         for receipt in (each for receipts in self._receipts for each in receipts if each["reason"] is None):
@@ -152,17 +165,21 @@ class RecordChecker:
         if outcome == "Account":
             state = next(state for state in reversed(self._states[record["id"]]) if state[0] <= record["height"])
             return record["height"] >= record["min_height"] and state[1:] == (record["balance"], record["entry_count"])
-        if outcome not in ("Absent", "Found", "Settled", "Cancelled"):
-            return outcome in ("OutcomeUnknown", UnavailableError.__name__)
+        if outcome not in ("Expired", "Settled", "Cancelled"):
+            # A lookup returns None if no node proves an outcome.
+            return outcome in ("OutcomeUnknown", "NoneType", UnavailableError.__name__)
         order_index = record["order_index"]
-        first = self._payments.find_consumption(get_sender(order_index), build_reference(order_index))
-        if outcome == "Absent":
-            return first is None or first.height > record["min_height"]
+        order = get_sender(order_index), build_reference(order_index), record["created_ms"]
+        first = self._orders.find_own_receipt(*order)
+        if outcome == "Expired":
+            return first is None and self._orders.window.is_key_sealed(
+                compute_order_key(*order), self.chain.get_height()
+            )
         receipt = record["receipt"]
         if first is None or receipt != get_receipt(self.chain, first.height, first.receipt_index):
             return False
         if receipt["kind"] == "cancel":
-            return outcome in ("Found", "Cancelled")
+            return bool(outcome == "Cancelled")
         fields = receipt["reason"], receipt["recipient"], receipt["amount"]
         return outcome != "Cancelled" and fields == (None, order_index % 7, order_index + 1)
 
@@ -180,7 +197,7 @@ def check_records(history_directory: Path, output_paths: list[Path]) -> int:
             print("BROKEN", record)
     print(dict(sorted(counts.items())))
     payment_count = sum(count for name, count in counts.items() if name.startswith("pay "))
-    unknown_count = payment_count - counts["pay Settled"] - counts["pay Cancelled"]
+    unknown_count = payment_count - counts["pay Settled"] - counts["pay Cancelled"] - counts["pay Expired"]
     if unknown_count > MAX_UNKNOWN_PAYMENT_SHARE * payment_count:
         print(f"BROKEN {unknown_count} of {payment_count} payments have no known outcome")
         return 1
@@ -191,7 +208,10 @@ def run_command() -> int:
     parser = argparse.ArgumentParser(description=__doc__, epilog="Pipe the scenario's timeline into standard input.")
     parser.add_argument("directory", type=Path, help="the scenario's --dir, which holds no earlier run")
     parser.add_argument("history", type=Path, help="the scenario's --history")
+    parser.add_argument("--check-only", action="store_true", help="only check the records that the directory holds")
     arguments = parser.parse_args()
+    if arguments.check_only:
+        return check_records(arguments.history, sorted(arguments.directory.glob("gateway-*.jsonl")))
 
     def wait_for_line(text: str) -> None:
         if not any(text in line for line in sys.stdin):

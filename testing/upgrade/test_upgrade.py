@@ -1,4 +1,4 @@
-"""A network that release 63c837c ran moves to this build, and activates rule versions 2 and 3.
+"""A network that release 63c837c ran moves to this build, and activates rule versions 2 to 4.
 
 The archive holds a stopped devnet of that release, after two swaps and one transfer, and that transfer's receipt.
 """
@@ -9,20 +9,24 @@ import struct
 import subprocess
 import sys
 import tarfile
+import time
 from pathlib import Path
 
-import httpx
 import pytest
 from nacl.signing import SigningKey
 
 from devnet_process import find_program, run_devnet, wait_until
+from lag_refusals import repeating_client
+from qledger.transport import LIST_HEADER
 
 ARCHIVE_PATH = Path(__file__).with_name("release-63c837c.tar.xz")
 PORT_BLOCK_SIZE = 64
+OPENED_ACCOUNT, UPGRADE_PAUSE_MS = 100, 5000
 
 OLDER_EXECUTOR = """#!{python}
-import os, struct, subprocess
-hello = os.read(0, 49)
+import os, struct, subprocess, sys
+# The node writes a frame's header and payload separately, so `os.read` may return only a prefix.
+hello = sys.stdin.buffer.read(49)
 if hello[9] > {version}:
     os.write(1, struct.pack("<BQ", 255, 15) + b"unknown version")
     raise SystemExit(1)
@@ -31,7 +35,7 @@ with subprocess.Popen(["{program}", "executor", "run", "paged"], stdin=subproces
     while data:
         executor.stdin.write(data)
         executor.stdin.flush()
-        data = os.read(0, 1 << 16)
+        data = sys.stdin.buffer.read1(1 << 16)
 """
 
 
@@ -55,19 +59,23 @@ def is_port_free(port: int) -> bool:
     return True
 
 
-def sign_version_1_transfer(chain_id: str, key: SigningKey, sender: int, expiry_height: int) -> dict[str, object]:
-    """Follows E4, E5 and the JSON form of the release, without any client library."""
-    public_key, reference = bytes(key.verify_key), bytes(16)
-    body = struct.pack("<BBxxIQQQ16s32sI28x", 1, 1, sender, 5, expiry_height, 0, reference, public_key, 2)
+def sign_transfer(chain_id: str, key: SigningKey, version: int, expiry_or_creation: int) -> dict[str, object]:
+    """Follows E4, E5, V36 and the JSON form, without any client library."""
+    sender, public_key, reference = OPENED_ACCOUNT, bytes(key.verify_key), bytes([version]) * 16
+    body = struct.pack("<BBxxIQQQ16s32sI28x", version, 1, sender, 5, expiry_or_creation, 0, reference, public_key, 2)
     signature = key.sign(b"\x2aqledger-tx" + bytes.fromhex(chain_id) + body).signature
-    request: dict[str, object] = {"version": 1, "chain_id": chain_id, "kind": "transfer", "from": sender, "to": 2}
-    request |= {"amount": "5", "expiry_height": expiry_height, "deadline_ms": 0, "reference": reference.hex()}
+    request: dict[str, object] = {"version": version, "chain_id": chain_id, "kind": "transfer", "from": sender, "to": 2}
+    request["created_ms" if version == 4 else "expiry_height"] = expiry_or_creation
+    request |= {"amount": "5", "deadline_ms": 0, "reference": reference.hex()}
     return request | {"key": public_key.hex(), "signature": signature.hex()}
 
 
-def test_released_network_activates_version_2(tmp_path: Path) -> None:
+def test_released_network_activates_the_newest_rule_version(tmp_path: Path) -> None:
     with tarfile.open(ARCHIVE_PATH) as archive:
         archive.extractall(tmp_path, filter="data")
+    # An upgrade keeps the signing record's file. With the archive's modification time it would count as a copy.
+    for path in tmp_path.glob("devnet/nodes/*/data/signing"):
+        path.touch()
     address = json.loads((tmp_path / "devnet/genesis.json").read_text())["validators"][0]["address"]
     # The genesis fixes the ports, whose block another test's devnet may hold.
     lock_port = int(address.split(":")[1]) // PORT_BLOCK_SIZE * PORT_BLOCK_SIZE
@@ -81,38 +89,37 @@ def test_released_network_activates_version_2(tmp_path: Path) -> None:
         assert "qledger upgrade" in run_qledger(tmp_path, open_command).stderr
         assert "runs rule version 1" in require_success(tmp_path, "membership list")
 
-        # It is refused until every executor has imported the state.
-        wait_until(lambda: run_qledger(tmp_path, "upgrade --rule-version 2").returncode == 0)
-        assert "runs rule version 2" in require_success(tmp_path, "membership list")
-        require_success(tmp_path, open_command)
         require_success(tmp_path, "upgrade --consensus")
-
-        chain_id, height = (
-            httpx.get(f"{url}/v1/genesis").json()["chain_id"],
-            httpx.get(f"{url}/v1/membership").json()["height"],
-        )
-        request = sign_version_1_transfer(chain_id, key, 100, height + 600)
-        answer = httpx.post(f"{url}/v1/transactions?wait_ms=30000&proof=true", json=request, timeout=40).json()
-        assert answer["status"] == "settled" and "salt" in answer["proof"]
-        bodies = [httpx.get(f"{url}/v1/blocks/{block_height}").json()["body"] for block_height in (1, answer["height"])]
-        assert [body.get("transaction_count") for body in bodies] == [None, 1]
-        assert "balance 1000000505" in require_success(tmp_path, "balance 2")
-
         wait_until(lambda: run_qledger(tmp_path, "upgrade").returncode == 0)
-        assert "runs rule version 3" in require_success(tmp_path, "membership list")
-        request = sign_version_1_transfer(chain_id, key, 100, height + 601)
-        assert (
-            httpx.post(f"{url}/v1/transactions?wait_ms=30000", json=request, timeout=40).json()["status"] == "settled"
-        )
+        assert "runs rule version 4" in require_success(tmp_path, "membership list")
+        require_success(tmp_path, open_command)
+
+        chain_id = repeating_client.get(f"{url}/v1/genesis").json()["chain_id"]
+        # The upgrade's floor may still be ahead of the clock (V35).
+        created_ms = int(time.time() * 1000) + UPGRADE_PAUSE_MS
+        submission_url = f"{url}/v1/transactions?wait_ms=30000&proof=true"
+        answer = repeating_client.post(submission_url, json=sign_transfer(chain_id, key, 4, created_ms)).json()
+        assert answer["status"] == "settled" and "opening" in answer["proof"]
+        bodies = [
+            repeating_client.get(f"{url}/v1/blocks/{block_height}").json()["body"]
+            for block_height in (1, answer["height"])
+        ]
+        # A late forward or a hedged request can add a copy of a transaction to the block.
+        transactions = repeating_client.get(f"{url}/v1/blocks/{answer['height']}/transactions").content
+        transaction_count = LIST_HEADER.unpack_from(transactions)[2]
+        assert [body.get("transaction_count") for body in bodies] == [None, transaction_count] and transaction_count > 0
+        request = sign_transfer(chain_id, key, 1, answer["height"] + 600)
+        assert repeating_client.post(submission_url, json=request).json()["error"]["code"] == "old_version"
+        assert "balance 1000000505" in require_success(tmp_path, "balance 2")
         assert "The proof is valid" in require_success(tmp_path, "verify receipt.json")
         for executor in ["flat", "sharded", "paged", "tree"]:
             report = require_success(
                 tmp_path, f"audit devnet/nodes/0/data --genesis devnet/genesis.json --executor {executor}"
             )
-            assert "4 settled, 0 rejected" in report
+            assert "3 settled, 0 rejected" in report
 
 
-@pytest.mark.parametrize("version", [1, 2])
+@pytest.mark.parametrize("version", [1, 2, 3])
 def test_activation_waits_for_an_older_executor(tmp_path: Path, version: int) -> None:
     program = tmp_path / "bin/old-paged"
     program.parent.mkdir()
@@ -121,6 +128,12 @@ def test_activation_waits_for_an_older_executor(tmp_path: Path, version: int) ->
     with run_devnet(tmp_path / "devnet", "--block-interval-ms=200", f"--executor=paged={program}"):
         wait_until(lambda: '"validator-2"]' in run_qledger(tmp_path, "upgrade").stderr)
         assert f"runs rule version {version}" in require_success(tmp_path, "membership list")
-        require_success(tmp_path, f"swap --validators 2 --program {find_program('qledger-executor-paged')}")
+        config_path = tmp_path / "devnet/nodes/2/node.toml"
+        config_path.write_text(
+            config_path.read_text().replace(str(program), str(find_program("qledger-executor-paged")))
+        )
+        subprocess.run([find_program("qledger"), "node", "reload", "--config", config_path], check=True)
         wait_until(lambda: run_qledger(tmp_path, "upgrade").returncode == 0)
+        # `upgrade` returns once one node has finalized it, and only a read waits for the others.
+        require_success(tmp_path, "balance 1")
         assert "settled" in require_success(tmp_path, "transfer --from 1 --to 2 --amount 3")

@@ -28,9 +28,9 @@ from devnet_process import (
     signal_nodes,
     wait_until,
 )
+from lag_refusals import repeating_client
 from ports import find_free_port
 from qledger.devnet import Devnet
-from regression import check_regression, mark_known_bug
 
 RULES_PATH = REPOSITORY / "deploy/alerts.yml"
 
@@ -77,7 +77,7 @@ def prometheus(devnet: Devnet, tmp_path: Path) -> Iterator[Prometheus]:
     arguments = [f"--config.file={config_path}", f"--storage.tsdb.path={tmp_path / 'tsdb'}", "--log.level=warn"]
     with (
         run_process(require_program("prometheus"), f"--web.listen-address={address}", *arguments),
-        httpx.Client(base_url=f"http://{address}", trust_env=False) as client,
+        httpx.Client(base_url=f"http://{address}", trust_env=False, timeout=60) as client,
     ):
         prometheus = Prometheus(client)
         prometheus.wait_for_series("count(qledger_height > 1) == 4")
@@ -85,7 +85,8 @@ def prometheus(devnet: Devnet, tmp_path: Path) -> Iterator[Prometheus]:
 
 
 def test_healthy_nodes_export_every_series_and_raise_no_alert(prometheus: Prometheus) -> None:
-    for name in sorted(set(re.findall(r"qledger_\w+", RULES_PATH.read_text()))):
+    # Only a spare has the last series, and testing/system/failover reads it.
+    for name in sorted(set(re.findall(r"qledger_\w+", RULES_PATH.read_text())) - {"qledger_spare_ready"}):
         prometheus.wait_for_series(f"count(count by (instance) ({name})) == 4")
 
     def list_rule_health() -> set[str]:
@@ -95,6 +96,15 @@ def test_healthy_nodes_export_every_series_and_raise_no_alert(prometheus: Promet
     # The test machine's disk may really be almost full.
     wait_until(lambda: not prometheus.run_query('ALERTS{alertname!="QledgerDiskAlmostFull"}'))
     prometheus.wait_for_series("0 < qledger_disk_available_bytes < qledger_disk_size_bytes")
+
+
+def test_every_query_of_the_dashboard_has_a_result(prometheus: Prometheus) -> None:
+    panels = json.loads((REPOSITORY / "deploy/grafana-dashboard.json").read_text())["panels"]
+    for panel in panels:
+        # These nodes have no certificate, which the panel's filter hides.
+        prometheus.wait_for_series(panel["targets"][0]["expr"].replace("$instance", ".*").removesuffix(" > -1e9"))
+    prometheus.wait_for_series('count(qledger_build_info{commit=~"[0-9a-f]{12,}|unknown"}) == 4')
+    prometheus.wait_for_series("count(qledger_connected_validators == 3) == 4")
 
 
 def test_restart_does_not_clear_the_halt_alert(devnet: Devnet, prometheus: Prometheus) -> None:
@@ -118,7 +128,7 @@ def test_restart_does_not_clear_the_halt_alert(devnet: Devnet, prometheus: Prome
 
 def test_killed_executor_raises_an_alert(devnet: Devnet, prometheus: Prometheus) -> None:
     child_ids = subprocess.check_output(
-        [require_program("pgrep"), "--parent", str(read_node_entry(devnet, 3)["pid"])]
+        [require_program("pgrep"), "--full", "--parent", str(read_node_entry(devnet, 3)["pid"]), "executor run"]
     ).split()
     os.kill(int(child_ids[0]), signal.SIGKILL)
     prometheus.wait_for_alert("QledgerExecutorFailed", 3)
@@ -139,17 +149,16 @@ def test_validator_with_a_retired_key_raises_an_alert(devnet: Devnet, prometheus
 
 def test_stalled_disk_raises_an_alert(devnet: Devnet, prometheus: Prometheus) -> None:
     # Without an earlier request, the status depends on which sync stalls first (bug 1185).
-    wait_until(lambda: httpx.get(f"{devnet.urls[0]}/v1/status", trust_env=False).json()["state"] == "live")
+    wait_until(lambda: repeating_client.get(f"{devnet.urls[0]}/v1/status").json()["state"] == "live")
     with delay_disk_syncs(devnet, 0, "100s"):
         prometheus.wait_for_alert("QledgerStalled", 0)
         assert prometheus.run_query('qledger_state{instance="0",state="live"} == 0')
-        assert httpx.get(f"{devnet.urls[0]}/v1/status", trust_env=False).json()["state"] == "stalled"
+        assert repeating_client.get(f"{devnet.urls[0]}/v1/status").json()["state"] == "stalled"
     prometheus.wait_for_series('qledger_state{instance="0",state="live"} == 1')
 
 
-@mark_known_bug(1185)
-def test_bug_1185_first_status_request_reports_a_stalled_commit(devnet: Devnet, prometheus: Prometheus) -> None:
+@pytest.mark.bug(1185)
+def test_first_status_request_reports_a_stalled_commit(devnet: Devnet, prometheus: Prometheus) -> None:
     with delay_disk_syncs(devnet, 0, "100s", "ledger-commit"):
         prometheus.wait_for_alert("QledgerStalled", 0)
-        with check_regression():
-            assert httpx.get(f"{devnet.urls[0]}/v1/status", trust_env=False).json()["state"] == "stalled"
+        assert repeating_client.get(f"{devnet.urls[0]}/v1/status").json()["state"] == "stalled"

@@ -19,9 +19,9 @@ import httpx
 import pytest
 from playwright.sync_api import Page, expect
 
-from devnet_keys import GenesisAccountKey
 from devnet_process import find_program, run_devnet, wait_until
-from qledger import Freeze, Payment, SecretKey
+from lag_refusals import repeating_client
+from qledger import SecretKey
 from qledger.devnet import Devnet
 
 pytest_plugins = ["browser_fixtures"]
@@ -44,7 +44,7 @@ class Network:
 
     def send_request(self, path: str, body: Any = None) -> httpx.Response:
         method, url = "GET" if body is None else "POST", f"{self.devnet.urls[0]}/v1/{path}"
-        return httpx.request(method, url, json=body, trust_env=False, timeout=60).raise_for_status()
+        return repeating_client.request(method, url, json=body).raise_for_status()
 
     def create_hold(self, payer: int, options: str = "") -> Any:
         return self.run_for_json(f"hold create --from {payer} --to 7 --amount 300 {options}")
@@ -56,24 +56,28 @@ class Network:
 
 @pytest.fixture(scope="module")
 def network(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Network]:
-    with run_devnet(tmp_path_factory.mktemp("view") / "net", "--block-interval-ms=200", "--rule-version=2") as devnet:
+    with run_devnet(tmp_path_factory.mktemp("view") / "net", "--block-interval-ms=200") as devnet:
         network = Network(devnet)
         network.run_command(f"membership propose member bank --account {MEMBER}")
         network.run_command(f"membership propose issuer {ISSUER}")
         yield network
 
 
+def build_order_options() -> str:
+    return f"--reference {uuid.uuid4()} --created-at {datetime.now(UTC).isoformat()}"
+
+
 def sign_three_times(network: Network) -> list[Any]:
-    """The receipts of an order of 100, of its second signing, and of an order of 101 with the same reference."""
+    """The receipts of an order of 100, and of later orders of 100 and 101 with the same reference."""
     account, key = network.devnet.open_funded_account()
     chain_id = network.send_request("genesis").json()["chain_id"]
-    height, reference = network.send_request(f"accounts/{account}").json()["height"], uuid.uuid4()
+    time_ms, reference = network.send_request("status").json()["block_time_ms"], uuid.uuid4()
     receipts = []
-    for lifetime, amount in [(600, 100), (601, 100), (602, 101)]:
-        body = struct.pack("<BBHIQQQ", 2, 1, lifetime, account, amount, height + lifetime, 0)
+    for created_ms, amount in [(time_ms, 100), (time_ms + 1000, 100), (time_ms + 2000, 101)]:
+        body = struct.pack("<BBHIQQQ", 4, 1, 0, account, amount, created_ms, 0)
         body += reference.bytes + key.public_key + (7).to_bytes(32, "little")
-        request = {"version": 2, "chain_id": chain_id, "kind": "transfer", "from": account, "to": 7}
-        request |= {"amount": str(amount), "expiry_height": height + lifetime, "lifetime": lifetime}
+        request = {"version": 4, "chain_id": chain_id, "kind": "transfer", "from": account, "to": 7}
+        request |= {"amount": str(amount), "created_ms": created_ms}
         request |= {"reference": reference.hex, "key": key.public_key.hex()}
         request["signature"] = key.sign_message(b"\x2aqledger-tx" + bytes.fromhex(chain_id) + body).hex()
         receipts.append(network.send_request("transactions?wait_ms=50000", request).json()["receipt"])
@@ -93,13 +97,12 @@ def receipts(network: Network, tmp_path_factory: pytest.TempPathFactory) -> dict
     receipts["fund"] = network.run_for_json(f"fund 21 --from {ISSUER} --amount 90")
     for name in ("freeze", "unfreeze"):
         receipts[name] = network.run_for_json(f"account {name} 21 --from {MEMBER}")
-    with network.devnet.create_client() as client:
-        client.send_payment(GenesisAccountKey(MEMBER), Payment(MEMBER, uuid.uuid4(), Freeze(21, credits=False)))
+    network.run_command(f"account freeze 21 --from {MEMBER} --only debits")
     receipts["rejection"] = network.run_for_json("transfer --from 21 --to 7 --amount 1", 1)
-    receipts["cancel"] = network.run_for_json(f"cancel --from 22 --reference {uuid.uuid4()}")
+    receipts["cancel"] = network.run_for_json(f"cancel --from 22 {build_order_options()}")
     legs_path = tmp_path_factory.mktemp("group") / "legs.csv"
     legs_path.write_text("from,to,amount\n22,7,10\n23,9,555\n22,8,20\n")
-    group = network.run_for_json(f"group send {legs_path} --total 585 --reference {uuid.uuid4()}")
+    group = network.run_for_json(f"group send {legs_path} --total 585 {build_order_options()}")
     receipts["first leg"], _, receipts["last leg"] = group
     receipts["first signing"], receipts["second signing"], receipts["other order"] = sign_three_times(network)
     wait_until(lambda: network.run_for_json("balance 20")["entry_count"] == 2)
@@ -159,8 +162,8 @@ def test_page_states_what_was_paid(page: Page, network: Network, receipts: dict[
 
 
 SIGNINGS = [
-    ("second signing", 0, "settled", "repeats the order"),
-    ("other order", 1, "not executed", "different order"),
+    ("second signing", 5, "not executed", "different order"),
+    ("other order", 5, "not executed", "different order"),
 ]
 
 
@@ -212,7 +215,7 @@ def test_page_shows_the_held_amount_and_the_freeze(page: Page, network: Network)
 
 @pytest.mark.usefixtures("receipts")
 def test_statements_name_each_operation(network: Network) -> None:
-    joined = ["join_member", "defund", "fund", "freeze", "unfreeze", "freeze_debits_only"]
+    joined = ["join_member", "defund", "fund", "freeze", "unfreeze", "freeze_debits"]
     whole = ["hold"] * 3 + ["release_on_void", "void", "release_on_post", "post", *joined]
     for text, expected in [
         (network.run_command("statement 21"), whole),
@@ -249,25 +252,34 @@ def test_cancel_of_a_hold_exits_by_what_was_paid(
     assert CASES[name][2] in network.run_command(command, status)
 
 
-def test_bug_115_change_of_one_direction_is_refused_under_rule_version_2(network: Network) -> None:
+@pytest.mark.bug(115)
+def test_change_of_one_direction_keeps_the_other(network: Network) -> None:
     network.run_command("account join 40 --member 1")
-    for command, before, after in ("freeze", set(), {"debits", "credits"}), ("unfreeze", {"debits", "credits"}, set()):
-        network.run_command(f"account {command} 40 --from {MEMBER} --only debits", 1)
-        network.run_command(f"account {command} 40 --from {MEMBER} --only credits --reference {uuid.uuid4()}", 3)
-        assert network.get_frozen_directions(40) == before
-        network.run_command(f"account {command} 40 --from {MEMBER}")
-        assert network.get_frozen_directions(40) == after
+    for command, direction, expected in [
+        ("freeze", "debits", {"debits"}),
+        ("freeze", "credits", {"debits", "credits"}),
+        ("unfreeze", "debits", {"credits"}),
+    ]:
+        network.run_command(f"account {command} 40 --from {MEMBER} --only {direction}")
+        assert network.get_frozen_directions(40) == expected
+
+
+def test_page_states_the_outcome_of_an_order(page: Page, network: Network, receipts: dict[str, Any]) -> None:
+    first, floor_ms = receipts["first signing"], network.send_request("status").json()["floor_ms"]
+    query = f"{first['from']} {first['reference']}"
+    assert_page_shows(page, network, f"{query} {first['created_ms']}", "Statussettled", "100 paid")
+    assert_page_shows(page, network, f"{query} {floor_ms - 2000}", "Statusexpired", "never executed", first["id"])
 
 
 def test_retry_returns_the_first_result_after_the_state_changed(network: Network) -> None:
     network.run_command("account join 42 --member 1")
-    reference = f"--reference {uuid.uuid4()}"
+    reference = build_order_options()
     hold, freeze = network.create_hold(42, reference), f"account freeze 42 --from {MEMBER} {reference}"
     first = network.run_for_json(freeze)
     network.run_command(f"hold void {hold['reference']} --from 42")
     network.run_command(f"account unfreeze 42 --from {MEMBER}")
     assert network.run_for_json(freeze) == first
-    network.run_command(freeze.replace("freeze", "unfreeze"), 1)
+    network.run_command(freeze.replace("freeze", "unfreeze"), 5)
     assert network.get_frozen_directions(42) == set()
     assert network.create_hold(42, reference) == hold
     assert "Hold voided" in network.run_command(f"hold create --from 42 --to 7 --amount 300 {reference}")

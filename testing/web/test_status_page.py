@@ -11,10 +11,10 @@ import shutil
 import signal
 import subprocess
 from collections.abc import Iterator
+from datetime import UTC, datetime
 from pathlib import Path
 from typing import Any
 
-import httpx
 import pytest
 from playwright.sync_api import Page, Route, expect
 
@@ -30,6 +30,7 @@ from devnet_process import (
     signal_nodes,
     wait_until,
 )
+from lag_refusals import repeating_client
 from polling import wait_for_value
 from qledger import Client, OutcomeUnknown, Settled, Transfer
 from qledger.devnet import Devnet
@@ -47,7 +48,7 @@ def devnet(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Devnet]:
 
 
 def fetch_json(devnet: Devnet, path: str) -> Any:
-    return httpx.get(f"{devnet.urls[0]}/v1/{path}", trust_env=False).json()
+    return repeating_client.get(f"{devnet.urls[0]}/v1/{path}").json()
 
 
 def submit_lookup(page: Page, text: str) -> None:
@@ -136,7 +137,8 @@ def test_dispute_names_only_the_implementations_of_each_result(page: Page, devne
     expect(page.locator("#disputes td").last).to_have_text("flat + sharded + paged (93%) against tree (7%)")
 
 
-def test_bug_873_cards_state_one_stake_per_implementation(page: Page, devnet: Devnet) -> None:
+@pytest.mark.bug(873)
+def test_cards_state_one_stake_per_implementation(page: Page, devnet: Devnet) -> None:
     halt = wait_for_value(lambda: (report := fetch_json(devnet, "halt"))["previous_votes"] and report)
     first = halt["previous_votes"]["results"][0]
     second = copy.deepcopy(first)
@@ -150,7 +152,8 @@ def test_bug_873_cards_state_one_stake_per_implementation(page: Page, devnet: De
     expect(page.locator("#results").get_by_text("staked")).to_have_count(4)
 
 
-def test_bug_1126_missing_validators_are_shown_without_a_margin(page: Page, devnet: Devnet) -> None:
+@pytest.mark.bug(1126)
+def test_missing_validators_are_shown_without_a_margin(page: Page, devnet: Devnet) -> None:
     halt = fetch_json(devnet, "halt")
     operator = {"operator": "operator-1", "stake": halt["total_stake"] // 2, "validator_names": ["validator-1"]}
     halt |= {"is_halted": False, "margin_stake": None, "unavailable_operators": [operator | {"validators": [1]}]}
@@ -162,7 +165,7 @@ def test_bug_1126_missing_validators_are_shown_without_a_margin(page: Page, devn
 
 def test_token_is_requested_and_not_stored(page: Page, tmp_path: Path) -> None:
     tokens_path, directory = tmp_path / "tokens", tmp_path / "net"
-    tokens_path.write_text(f"member {TOKEN}\n")
+    tokens_path.write_text(f"member {TOKEN} operator\n")
     # `qledger devnet` reads the token for its own requests from api.tokens.
     directory.mkdir()
     shutil.copy(tokens_path, directory / "api.tokens")
@@ -176,7 +179,7 @@ def test_token_is_requested_and_not_stored(page: Page, tmp_path: Path) -> None:
             page.press("#token", "Enter")
         expect(page.locator("#state")).to_have_text("live")
         assert page.evaluate("() => localStorage.length + sessionStorage.length") == 0 and TOKEN not in page.url
-        assert httpx.get(f"{devnet.urls[0]}/web/missing.js", trust_env=False).status_code == 401
+        assert repeating_client.get(f"{devnet.urls[0]}/web/missing.js").status_code == 401
         with Client(devnet.genesis, devnet.urls, token=TOKEN) as client:
             assert client.get_account(1).balance == 1_000_000_000
 
@@ -263,7 +266,7 @@ def test_hung_node_is_not_shown_as_live(page: Page, devnet: Devnet) -> None:
     page.goto(devnet.urls[3])
     expect(page.locator("#state")).to_have_text("live")
     with pause_nodes(devnet, 3):
-        expect(page.locator("#state")).to_have_text("no answer", timeout=5000)
+        expect(page.locator("#state")).to_have_text("no answer")
     expect(page.locator("#state")).to_have_text("live")
 
 
@@ -300,10 +303,11 @@ def test_amounts_stay_on_one_line_at_390_pixels(page: Page, devnet: Devnet) -> N
 def test_payment_lookup_rule_version_and_supply(page: Page, devnet: Devnet) -> None:
     reference = "123e4567-e89b-42d3-a456-426614174000"
     page.goto(devnet.urls[0])
-    expect(page.locator("#rules")).to_have_text("Rule version 3 · supply 1,000,000,000,000")
+    expect(page.locator("#rules")).to_have_text("Rule version 4 · supply 1,000,000,000,000")
     submit_lookup(page, f"40 {reference}")
     expect(page.locator("#lookup-result .badge")).to_have_text("unknown")
-    run_command(devnet, "transfer", "--from=40", "--to=41", "--amount=1234", f"--reference={reference}")
+    order = [f"--reference={reference}", f"--created-at={datetime.now(UTC).isoformat()}"]
+    run_command(devnet, "transfer", "--from=40", "--to=41", "--amount=1234", *order)
     expect(page.locator("#lookup-result")).to_contain_text("StatussettledKindtransferFrom40To41Amount1,234")
 
 
@@ -342,8 +346,8 @@ def start_dispute(devnet: Devnet) -> None:
 @pytest.fixture(scope="module")
 def disputed_devnet(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Devnet]:
     tokens_path, directory = tmp_path_factory.mktemp("tokens") / "tokens", tmp_path_factory.mktemp("dispute")
-    tokens_path.write_text(f"member {TOKEN}\nprometheus m{TOKEN} monitoring\n")
-    (directory / "api.tokens").write_text(f"member {TOKEN}\n")
+    tokens_path.write_text(f"member {TOKEN} operator\nprometheus m{TOKEN} monitoring\n")
+    (directory / "api.tokens").write_text(f"member {TOKEN} operator\n")
     executor = f"--executor=flat={find_program('qledger-bug-self-transfer-mint')}"
     with run_devnet(directory, executor, "--block-interval-ms=300", f"--set=api.tokens_file='{tokens_path}'") as devnet:
         start_dispute(devnet)

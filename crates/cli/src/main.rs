@@ -17,7 +17,7 @@ use std::process::ExitCode;
 use clap::{CommandFactory, FromArgMatches, Parser};
 
 #[derive(Parser)]
-#[command(version, about)]
+#[command(version = concat!(env!("CARGO_PKG_VERSION"), " (commit ", env!("QLEDGER_COMMIT"), ")"), about)]
 struct Cli {
     #[command(subcommand)]
     command: commands::Command,
@@ -32,6 +32,7 @@ fn parse_arguments() -> Result<Cli, clap::Error> {
 }
 
 fn main() -> ExitCode {
+    qledger_node::set_build_commit(env!("QLEDGER_COMMIT"));
     output::finish_command(match parse_arguments() {
         Ok(arguments) => commands::run_command(arguments.command),
         Err(error) if error.use_stderr() => {

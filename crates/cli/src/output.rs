@@ -16,6 +16,8 @@ pub const USAGE_ERROR_STATUS: u8 = 2;
 pub const UNKNOWN_OUTCOME_STATUS: u8 = 3;
 /// The exit status that replaces 0 if a command's output could not be written.
 pub const OUTPUT_FAILURE_STATUS: u8 = 4;
+/// The exit status when another order has used the reference. That order may have been paid.
+pub const REFERENCE_USED_STATUS: u8 = 5;
 /// The exit status when a service must not be restarted, because that could lock its PKCS#11 token (`EX_CONFIG`).
 const PIN_ERROR_STATUS: u8 = 78;
 

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use qledger_schema::{PaymentState, PaymentView, ReceiptView};
 use qledger_types::{AccountId, TransactionKind};
 
-use crate::output::{UNKNOWN_OUTCOME_STATUS, format_variant, print_json, print_line};
+use crate::output::{REFERENCE_USED_STATUS, UNKNOWN_OUTCOME_STATUS, format_variant, print_json, print_line};
 
 pub fn print_json_view(receipt: &ReceiptView, view: &PaymentView) -> anyhow::Result<()> {
     #[derive(serde::Serialize)]
@@ -19,7 +19,7 @@ pub fn print_json_view(receipt: &ReceiptView, view: &PaymentView) -> anyhow::Res
 
 pub fn get_lookup_status(view: &PaymentView) -> ExitCode {
     match view.state {
-        _ if view.duplicate.is_some_and(|duplicate| !duplicate.is_retry) => ExitCode::FAILURE,
+        _ if view.duplicate.is_some_and(|duplicate| !duplicate.is_retry) => REFERENCE_USED_STATUS.into(),
         PaymentState::Settled | PaymentState::Posted => ExitCode::SUCCESS,
         PaymentState::Voided if view.operation == TransactionKind::Void.get_name() => ExitCode::SUCCESS,
         PaymentState::Held | PaymentState::Unknown => UNKNOWN_OUTCOME_STATUS.into(),
@@ -49,11 +49,19 @@ pub fn describe_fields(view: &PaymentView, receipt: Option<&ReceiptView>) -> Str
     // The balances after one leg are not those after its group.
     let receipt = receipt.filter(|_| view.legs.is_empty());
     let describe_account = |account: AccountId| match receipt {
-        Some(receipt) if account == receipt.from && receipt.from_entry_count > 0 => {
-            format!("account {account}, balance {}", receipt.from_balance)
+        Some(receipt)
+            if account == receipt.from
+                && receipt.from_entry_count > 0
+                && let Some(balance) = receipt.from_balance =>
+        {
+            format!("account {account}, balance {balance}")
         }
-        Some(receipt) if Some(account) == receipt.to && receipt.to_entry_count > 0 => {
-            format!("account {account}, balance {}", receipt.to_balance)
+        Some(receipt)
+            if Some(account) == receipt.to
+                && receipt.to_entry_count > 0
+                && let Some(balance) = receipt.to_balance =>
+        {
+            format!("account {account}, balance {balance}")
         }
         _ => format!("account {account}"),
     };
@@ -64,6 +72,7 @@ pub fn describe_fields(view: &PaymentView, receipt: Option<&ReceiptView>) -> Str
     } else if view.payer.or(view.payee).is_some() {
         fields.push(("amount", view.amount.to_string()));
     }
+    fields.extend((view.asset != 0).then(|| ("asset", view.asset.to_string())));
     let parties = [("from", view.payer), ("to", view.payee), ("for", view.account)];
     let signer = Some(view.from).filter(|from| parties.iter().all(|(_, account)| *account != Some(*from)));
     for (label, account) in parties.into_iter().chain([("by", signer)]) {

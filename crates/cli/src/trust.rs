@@ -6,7 +6,7 @@ use std::sync::Once;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
-use futures_util::future::{Either, join, join_all, maybe_done, select, select_ok};
+use futures_util::future::{Either, join_all, maybe_done, select};
 use qledger_client::{ChainState, Client, ClientError, ClientOptions, ProofError, StateLocation, VerifiedHeader};
 use qledger_schema::ErrorCode;
 use qledger_types::{CertifiedHeader, Genesis, TrustedHeader};
@@ -23,6 +23,8 @@ pub struct Confirmation {
     pub text: String,
     /// Whether a listed node has answered.
     pub is_online: bool,
+    /// Whether a proof links the header to the head of the listed nodes.
+    pub is_linked: bool,
 }
 
 /// The context of a refusal by nodes whose head is below the trusted header. They may be behind, or on another branch.
@@ -50,16 +52,16 @@ pub fn confirm_header(
     let (mut node_error, mut has_early_answer) = (None, false);
     if network.devnet.is_some() || !network.urls.is_empty() {
         let first_attempt = async {
-            // A node may contradict the header and stop before a later status request. A timeout hides that answer.
+            // A node may contradict the header and then stop. A timeout hides that answer.
             let client = network.build_client(NODE_TIMEOUT)?;
-            let (result, has_status) = join(confirm_with_nodes(&client, certified), has_status_answer(network)).await;
-            has_early_answer = has_status? || result.as_ref().is_err_and(is_node_answer);
+            let result = confirm_with_nodes(&client, certified).await;
+            has_early_answer = client.has_node_answer();
             Ok(result)
         };
         match run_async(first_attempt) {
             Ok(Ok(header)) => {
                 let text = format!("{}, from the listed nodes", convert_header(&header));
-                return Ok(Confirmation { text, is_online: true });
+                return Ok(Confirmation { text, is_online: true, is_linked: certified.header.ancestors.is_some() });
             }
             Ok(Err(error)) if is_conclusive(&error) => return Err(error.into()),
             Ok(Err(error)) => (node_failure, node_error) = (error.to_string(), Some(error)),
@@ -73,12 +75,13 @@ pub fn confirm_header(
     {
         if let Some(error) = &node_error {
             if let Some(text) = run_async(compare_with_nodes(network, genesis, certified, trusted))? {
-                return Ok(Confirmation { text, is_online: true });
+                let is_linked = certified.header.ancestors.is_some() && certified.header.height > trusted.height;
+                return Ok(Confirmation { text, is_online: true, is_linked });
             }
             ensure!(!has_early_answer, describe_refusal(error));
         }
         let text = format!("{trusted}, from --trusted-header ({node_failure})");
-        return Ok(Confirmation { text, is_online: false });
+        return Ok(Confirmation { text, is_online: false, is_linked: false });
     }
     if let Some(trusted) = network.trusted_header {
         anyhow::bail!("it does not contain the trusted header {trusted}, and no node links the two: {node_failure}");
@@ -89,9 +92,13 @@ pub fn confirm_header(
         )
     })?;
     if let Some(error) = node_error {
-        ensure!(!has_early_answer && !run_async(has_answering_node(network, &error))?, describe_refusal(&error));
+        ensure!(!has_early_answer, describe_refusal(&error));
     }
-    Ok(Confirmation { text: format!("{}, from the client state", convert_header(&header)), is_online: false })
+    Ok(Confirmation {
+        text: format!("{}, from the client state", convert_header(&header)),
+        is_online: false,
+        is_linked: false,
+    })
 }
 
 /// Asks the nodes about the higher one of `certified` and `trusted`, which are in one history. They may have pruned
@@ -122,12 +129,14 @@ async fn compare_with_nodes(
         }
         Err(error) if error.is_fatal() => return Err(error.into()),
         Err(error) if !is_later && is_pruned(&error) && client.get_verified_height() >= trusted.height => {
+            // The proof needs no block.
+            confirm_with_nodes(&client, certified).await?;
             return Ok(Some(format!("{trusted}, from --trusted-header ({error})")));
         }
         Err(error) => error,
     };
     if client.get_verified_height() == 0 {
-        ensure!(!has_answering_node(network, &error).await?, describe_refusal(&error));
+        ensure!(!client.has_node_answer(), describe_refusal(&error));
         return Ok(None);
     }
     match client.get_latest_header().await.map(|head| convert_header(&head)) {
@@ -154,24 +163,6 @@ pub fn is_conclusive(error: &ClientError) -> bool {
 
 pub fn is_pruned(error: &ClientError) -> bool {
     error.get_code() == Some(ErrorCode::HistoryUnavailable)
-}
-
-/// A confirmation fails with `Config` if a node serves another block at the trusted header's height.
-fn is_node_answer(error: &ClientError) -> bool {
-    error.get_code().is_some() || matches!(error, ClientError::Config(_))
-}
-
-async fn has_answering_node(network: &NetworkArguments, error: &ClientError) -> Result<bool> {
-    Ok(is_node_answer(error) || has_status_answer(network).await?)
-}
-
-/// Whether a node answers a status request, which needs no quorum.
-async fn has_status_answer(network: &NetworkArguments) -> Result<bool> {
-    let nodes = network.build_raw_clients()?;
-    let requests = nodes.iter().map(|node| {
-        Box::pin(async { node.get_status().await.map(drop).or_else(|error| error.get_code().map(drop).ok_or(())) })
-    });
-    Ok(matches!(tokio::time::timeout(NODE_TIMEOUT, select_ok(requests)).await, Ok(Ok(_))))
 }
 
 /// The unverified head of each listed node that answers, by descending height. Fails if one answers with an error code.

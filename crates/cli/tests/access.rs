@@ -52,7 +52,9 @@ fn rotated_out_key_gets_no_blocks_and_the_new_key_serves_a_node_that_missed_the_
          --output rotation.json",
     );
     // The command returns once the rotated node itself has finalized the change.
-    workspace.run_command("membership submit --config devnet/nodes/2/node.toml rotation.json");
+    workspace.run_command(
+        "membership submit --config devnet/nodes/2/node.toml rotation.json --validator-key devnet/nodes/2/new.key",
+    );
     let rotation_height = get_height(&devnet, rotated);
     wait_until(|| [0, 1].iter().all(|node_index| get_height(&devnet, *node_index) >= rotation_height));
     devnet.stop_all().unwrap();

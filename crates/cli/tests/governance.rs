@@ -1,4 +1,4 @@
-//! The commands refuse a change that would halt the chain or that names an unusable account, on real processes.
+//! A change that would halt the chain stays staged, and the commands refuse one that names an unusable account, on real processes.
 
 #[expect(dead_code, reason = "other test programs use the rest")]
 #[path = "operations/fixture.rs"]
@@ -43,18 +43,28 @@ fn assert_refused(workspace: &Workspace, devnet: &Devnet, command_line: &str, ch
     }
 }
 
+/// Asserts that the change of `command_line` stays staged, and that finality continues.
+#[track_caller]
+fn assert_staged(workspace: &Workspace, devnet: &Devnet, command_line: &str, expected_names: &str) {
+    write_approved_change(workspace, devnet, propose_change(workspace, command_line));
+    let expected_text = format!("Not ready: {expected_names}");
+    wait_until(|| {
+        let output = workspace.build_command(&format!("{SUBMIT} --timeout 1")).output().unwrap();
+        assert_eq!(output.status.code(), Some(3), "{output:?}");
+        String::from_utf8_lossy(&output.stderr).contains(&expected_text)
+    });
+    workspace.wait_for_blocks(10);
+    assert!(workspace.run_command("membership list").contains("Staged: "));
+}
+
 fn kill_smallest_validator(devnet: &mut Devnet) {
     devnet.kill_node(3).unwrap();
     let get_status = |index| devnet.get_layout().build_admin_client(index).get_status().unwrap();
     wait_until(|| (0..3).all(|index| !get_status(index).connected_validators.contains(&3)));
 }
 
-fn is_successful(workspace: &Workspace, command_line: &str) -> bool {
-    workspace.build_command(command_line).output().unwrap().status.success()
-}
-
 #[test]
-fn change_is_refused_while_the_ready_validators_would_form_no_quorum() {
+fn change_stays_staged_while_the_ready_validators_would_form_no_quorum() {
     let workspace = Workspace::create();
     let mut devnet = workspace.start_devnet();
     kill_smallest_validator(&mut devnet);
@@ -67,23 +77,16 @@ fn change_is_refused_while_the_ready_validators_would_form_no_quorum() {
          --output entry.json",
         total_stake * 6 / 100
     ));
-    for (proposal, expected_name) in [
-        ("add entry.json", "\"joiner\"]"),
-        ("remove 2", "[\"validator-3\"]"),
-        (&format!("stake 3 {total_stake}"), "[\"validator-3\"]"),
-        ("parameters --min-implementations 4", "[\"validator-3\"]"),
+    // Each change supersedes the previous one.
+    for (proposal, expected_names) in [
+        ("remove 2", r#"["validator-3"]"#),
+        (&format!("stake 3 {total_stake}"), r#"["validator-3"]"#),
+        ("parameters --min-implementations 4", r#"["validator-3"]"#),
+        ("add entry.json", r#"["validator-3", "joiner"]"#),
     ] {
-        let command_line = format!("membership propose {proposal}");
-        assert_refused(&workspace, &devnet, &command_line, propose_change(&workspace, &command_line), expected_name);
+        assert_staged(&workspace, &devnet, &format!("membership propose {proposal}"), expected_names);
     }
-    workspace.run_command(&format!("{APPROVE} --offline"));
-
-    // The joiner must stay ready long after the status that it sent when it connected.
     devnet.start_node(joiner).unwrap();
-    wait_until(|| devnet.get_layout().build_admin_client(joiner).get_status().is_ok());
-    workspace.wait_for_blocks(20);
-    write_approved_change(&workspace, &devnet, propose_change(&workspace, "membership propose add entry.json"));
-    wait_until(|| is_successful(&workspace, APPROVE));
     workspace.run_command(SUBMIT);
     workspace.run_command("transfer --from 1 --to 2 --amount 5");
 }
@@ -105,11 +108,13 @@ fn change_that_names_an_absent_account_is_refused() {
 }
 
 #[test]
-fn upgrade_is_not_approved_while_a_needed_validator_is_down() {
+fn upgrade_stays_staged_while_a_needed_validator_is_down() {
     let workspace = Workspace::create();
     let mut devnet = workspace.start_devnet_with_rules(None);
     kill_smallest_validator(&mut devnet);
-    assert_refused(&workspace, &devnet, "upgrade", propose_change(&workspace, "upgrade"), "\"validator-3\"]");
+    assert_staged(&workspace, &devnet, "upgrade", r#"["validator-3"]"#);
+    devnet.start_node(3).unwrap();
+    workspace.run_command(SUBMIT);
 }
 
 /// A node without a state connects to its peers long before its replica starts.

@@ -7,10 +7,10 @@ mod fixture;
 use std::time::Duration;
 
 use fixture::{TIMEOUT, Workspace, wait_until};
-use qledger_client::RawClient;
+use qledger_client::{Payment, RawClient};
 use qledger_load::keys::TestKey;
 use qledger_schema::Outcome;
-use qledger_types::{Action, PaymentId, Reference, SigningKey, TransactionBody};
+use qledger_types::{Action, SigningKey};
 
 #[tokio::test]
 async fn pending_transfer_survives_the_shutdown_of_a_connected_or_isolated_entry_node() {
@@ -25,9 +25,9 @@ async fn pending_transfer_survives_the_shutdown_of_a_connected_or_isolated_entry
                 tokio::time::sleep(Duration::from_millis(20)).await;
             }
         }
-        let id = PaymentId { from: 1, reference: Reference([entry_count; 16]) };
-        let (action, height) = (Action::Transfer { to: 2, amount: 5 }, node.get_status().await.unwrap().height);
-        let body = TransactionBody::new_unique(id, key.get_public_key(), action, height, 5000);
+        let created_ms = jiff::Timestamp::now().as_millisecond() as u64;
+        let payment = Payment::generate(1, Action::Transfer { to: 2, amount: 5 }, created_ms);
+        let body = payment.build_body(key.get_public_key()).unwrap();
         let answer = node.submit_batch(&chain_id, &[body.try_sign(&chain_id, &key).unwrap()], Duration::ZERO).await;
         assert_eq!(answer.unwrap().outcomes, [Outcome::Pending]);
         devnet.stop_nodes(&[3]).unwrap();

@@ -5,7 +5,7 @@ use std::process::Command;
 
 use qledger_client::{ConnectionOptions, RawClient};
 use qledger_execution::Program;
-use qledger_types::{Fork, NodeState};
+use qledger_types::{BlockId, Fork, NodeState};
 
 use self::fixture::{TIMEOUT, Workspace, wait_until};
 
@@ -101,9 +101,9 @@ fn forked_nodes_stop_when_they_connect_and_stay_stopped() {
     devnet.start_node(TARGET_VALIDATOR).unwrap();
     wait_until(|| (0..node_count).all(|index| has_state(index, NodeState::Forked)));
     wait_until(|| (0..node_count).all(|index| layout.get_data_dir(index).join("fork.json").exists()));
-    let abandoned_height = get_height(TARGET_VALIDATOR);
 
     devnet.stop_all().unwrap();
+    (0..node_count).for_each(|index| layout.edit_config(index, |config| config.replica.restart_delay_ms = 0).unwrap());
     devnet.start_node(0).unwrap();
     wait_until(|| has_state(0, NodeState::Forked));
     let fork: Fork = serde_json::from_slice(&fs::read(layout.get_data_dir(0).join("fork.json")).unwrap()).unwrap();
@@ -112,14 +112,26 @@ fn forked_nodes_stop_when_they_connect_and_stay_stopped() {
     let read = tokio::runtime::Runtime::new().unwrap().block_on(client.with_min_height(1).get_account(1, false));
     assert!(read.as_ref().is_err_and(|error| error.to_string().contains("conflicting certificates")), "{read:?}");
 
-    // The halt runbook's steps.
-    devnet.stop_all().unwrap();
-    fs::remove_dir_all(layout.get_data_dir(TARGET_VALIDATOR)).unwrap();
+    // The steps of docs/operating/recovery.md.
+    (1..node_count).for_each(|index| devnet.start_node(index).unwrap());
+    wait_until(|| (0..node_count).all(|index| has_state(index, NodeState::Forked)));
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let get_head = |index| {
+        let client = RawClient::new(&layout.get_api_url(index).unwrap(), &ConnectionOptions::default()).unwrap();
+        BlockId::from(&runtime.block_on(client.get_restart(0)).unwrap().head.unwrap().certified.unwrap())
+    };
+    // The nodes of one branch can stop at different heights, and a lower base would discard a block.
+    let base_index = (0..TARGET_VALIDATOR).max_by_key(|index| get_head(*index).height).unwrap();
+    let [kept, discarded] = [base_index, TARGET_VALIDATOR].map(get_head);
+    let nodes = Vec::from_iter((0..node_count).map(|index| layout.get_api_url(index).unwrap())).join(",");
+    workspace
+        .run_command(&format!("restart propose --output m.json --node {nodes} --base {kept} --discard {discarded}"));
     for index in 0..node_count {
-        layout.edit_config(index, |config| config.replica.resolved_fork_height = abandoned_height).unwrap();
+        let key_path = layout.get_operator_key_path(index);
+        workspace.run_command(&format!("restart approve m.json --operator-key {}", key_path.display()));
     }
-    devnet.start_all().unwrap();
-    wait_until(|| has_state(0, NodeState::Live));
-    let resumed_height = get_height(0);
+    workspace.run_command(&format!("restart apply m.json --config {}", layout.get_config_path(base_index).display()));
+    wait_until(|| has_state(base_index, NodeState::Live));
+    let resumed_height = get_height(base_index);
     wait_until(|| (0..node_count).all(|index| get_height(index) > resumed_height + 2));
 }

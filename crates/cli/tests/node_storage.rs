@@ -117,7 +117,9 @@ fn rotate_all_keys(workspace: &Workspace, devnet: &mut Devnet) {
             "membership rotate {index} --validator-key {directory}/new.key --output rotation-{index}.json \
              --operator-key devnet/operators/{index}.key"
         ));
-        workspace.run_command(&format!("membership submit --config {directory}/node.toml rotation-{index}.json"));
+        workspace.run_command(&format!(
+            "membership submit --config {directory}/node.toml rotation-{index}.json --validator-key {directory}/new.key"
+        ));
         devnet.get_layout().edit_config(index, |config| config.key_path = Some("new.key".into())).unwrap();
         devnet.restart_node(index).unwrap();
         devnet.wait_until_ready(TIMEOUT).unwrap();

@@ -13,15 +13,18 @@ from .actions import (
     Post,
     ReplaceKey,
     RotateKey,
+    SetCredit,
     Transfer,
     Void,
 )
+from .banking import Annotations, build_return, compute_leg_reference, compute_message_hash
 from .chain import VerifiedHeader
 from .client import Client
 from .cutoff import Balance, MemberSnapshot, OpenHold
 from .errors import (
     ApiError,
     ConflictError,
+    DiscardedError,
     QledgerError,
     StateError,
     TransportError,
@@ -32,11 +35,12 @@ from .errors import (
 from .groups import Group, Leg
 from .keys import SecretKey
 from .outcomes import Cancelled, Expired, Mismatch, Outcome, OutcomeUnknown, Refused, Rejected, Settled
-from .payments import Payment
-from .records import Account, Receipt, StatementEntry
-from .schema import Genesis, read_genesis
+from .payments import Payment, generate_reference, sign_transaction
+from .records import Account, Credit, Receipt, StatementEntry
+from .restarts import accept_restart
+from .schema import Asset, Genesis, read_genesis
 from .stream import BlockEnd, Cursor
-from .transactions import Transaction, sign_transaction
+from .transactions import Transaction
 from .views import DuplicateView, LegView, PaymentView
 
 __all__ = [
@@ -65,6 +69,8 @@ __all__ = [
     "BlockEnd",
     "Client",
     "ConflictError",
+    "DiscardedError",
+    "accept_restart",
     "Cursor",
     "Expired",
     "Genesis",
@@ -89,6 +95,14 @@ __all__ = [
     "VerificationError",
     "VerifiedHeader",
     "WrongChainError",
+    "Annotations",
+    "Asset",
+    "Credit",
+    "SetCredit",
+    "build_return",
+    "compute_leg_reference",
+    "compute_message_hash",
+    "generate_reference",
     "read_genesis",
     "sign_transaction",
 ]

@@ -94,6 +94,11 @@ class AccountReader:
         entries = [StatementEntry.from_receipt(account.id, receipt) for receipt in receipts]
         accounts = frozenset([account.id])
         for number, entry in enumerate(entries, after_entry + 1):
+            if entry.entry == 0 and entry.receipt.reason is None and entry.receipt.involves_accounts(accounts):
+                raise VerificationError(
+                    f"the proof of entry {number} conceals its balance; "
+                    "before rule version 4 only an auditor's token proves one"
+                )
             # A rejected receipt has entry count 0, so it fails this check too.
             if entry.entry != number or not entry.receipt.involves_accounts(accounts):
                 raise VerificationError(

@@ -1,15 +1,16 @@
 """Checks of callers' arguments."""
 
 import re
-import time
 from contextlib import suppress
-from datetime import datetime
+from datetime import UTC, datetime, timedelta
 from uuid import UUID
 
 from .keys import is_usable_key
 
 Reference = bytes | UUID | str
 Timestamp = datetime | str
+UNIX_EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
+MILLISECOND = timedelta(milliseconds=1)
 REFERENCE_PATTERN = re.compile(r"[0-9a-f]{32}|[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}", re.IGNORECASE)
 
 
@@ -35,9 +36,9 @@ def parse_creation_time(created_at: Timestamp) -> int:
             f"created_at is {created_at!r:.80}, expected a datetime with a time zone, or RFC 3339 text such as "
             "'2027-01-31T16:00:00Z'"
         )
-    if (time_ms := int(1000 * value.timestamp())) > 1000 * time.time() + 1:
-        raise ValueError(f"created_at is {value.isoformat()}, which is ahead of this machine's clock")
-    return time_ms
+    if value < UNIX_EPOCH:
+        raise ValueError(f"created_at is {value.isoformat()}, expected a time after 1970")
+    return (value - UNIX_EPOCH) // MILLISECOND
 
 
 def check_integer(name: str, value: int, bit_count: int) -> int:

@@ -2,42 +2,33 @@
 
 import threading
 from collections import deque
-from dataclasses import dataclass, field
+from collections.abc import Sequence
+from contextlib import suppress
 from itertools import zip_longest
-from typing import Self
 
-from .errors import ConflictError, VerificationError
-from .quorum import verify_certificate
-from .schema import Certificate, CertifiedHeader, Genesis, Header, Membership, Transition
+from .ancestry import Proofs, ProvedLeaves, Relation
+from .ancestry import VerifiedHeader as VerifiedHeader
+from .errors import ConflictError, NotAncestorError, QledgerError, UnlinkedError, VerificationError
+from .quorum import verify_finality, verify_restart
+from .schema import (
+    BlockId,
+    Certificate,
+    CertifiedHeader,
+    Genesis,
+    Header,
+    Membership,
+    RestartManifest,
+    Rules,
+    Transition,
+    Value,
+)
 
 # Besides the head and the hash chain (K5).
 MAX_CACHED_HEADERS = 4096
-# A header of retired keys needs a hash chain up to this length. Beyond it, witnesses suffice.
-MAX_REQUIRED_LINK_LENGTH = 2048
+# A client follows at least this many parent hashes to a header from before the accumulator (K5).
+MIN_LINK_LENGTH = 2048
 MAX_CACHED_CERTIFICATES = 64
-
-
-@dataclass(frozen=True, slots=True)
-class VerifiedHeader:
-    height: int
-    block_hash: bytes
-    time_ms: int
-    state_root: bytes
-    receipts_root: bytes
-    # The block hash and the encoded result, of this block and of its parent.
-    value: bytes = field(default=b"", repr=False)
-    parent_value: bytes = field(default=b"", repr=False)
-
-    @classmethod
-    def from_certified(cls, certified: CertifiedHeader) -> Self:
-        """Verify nothing: the caller checks the certificate or the child's parent hash."""
-        header, result = certified.header, certified.certificate.value.result
-        block_hash, roots = (
-            header.compute_hash(),
-            (bytes.fromhex(result.state_root), bytes.fromhex(result.receipts_root)),
-        )
-        parent_value = bytes.fromhex(header.parent_hash) + header.parent_result.encode_borsh()
-        return cls(header.height, block_hash, header.time_ms, *roots, block_hash + result.encode_borsh(), parent_value)
+ORDER_RULE_VERSION = 4
 
 
 def is_retired(membership: Membership, latest: Membership) -> bool:
@@ -48,6 +39,29 @@ def is_retired(membership: Membership, latest: Membership) -> bool:
         if former and not (current and current.entry.stake and current.entry.key.lower() == former.entry.key.lower())
     )
     return 3 * retired_stake >= sum(validator.entry.stake for validator in membership.validators)
+
+
+def is_first_block(manifest: RestartManifest, header: Header) -> bool:
+    parent = BlockId(max(0, header.height - 1), Value(header.parent_hash, header.parent_result))
+    return (header.incarnation, parent.encode_borsh()) == (manifest.incarnation, manifest.base.encode_borsh())
+
+
+def discards_header(manifest: RestartManifest, certified: CertifiedHeader) -> bool:
+    """Whether `manifest` suffices to refute `certified`. It can also discard a branch that it does not name."""
+    height = certified.header.height
+    encoded, kept_ids = (
+        BlockId(height, certified.certificate.value).encode_borsh(),
+        (manifest.base, *manifest.common_ancestors),
+    )
+    return certified.header.incarnation < manifest.incarnation and (
+        height > manifest.base.height
+        or any(head.encode_borsh() == encoded for head in manifest.discarded_heads)
+        or any(kept.height == height and kept.encode_borsh() != encoded for kept in kept_ids)
+    )
+
+
+def build_discard_error(certified: CertifiedHeader) -> NotAncestorError:
+    return NotAncestorError(f"a restart has discarded block {certified.header.height}, so its receipts are void")
 
 
 def check_same_block(first: CertifiedHeader, second: CertifiedHeader) -> None:
@@ -67,20 +81,17 @@ class VerifiedChain:
         self.head = self.genesis_header = VerifiedHeader(0, self.chain_id, genesis.time_ms, state_root, bytes(32))
         # No answer relies on a header above this height, so a transition discards such a header without a conflict.
         self.committed_height: float = 0
-        # The head before the first of the surveys that have not succeeded. It is not yet compared with later heads.
-        self.uncompared_head: CertifiedHeader | None = None
-        # The highest header of the last successful survey. The next one compares it, as calls advance the head (K3).
-        self.surveyed_head: CertifiedHeader | None = None
+        # Whether the head is the genesis, or a transition on which nothing relies. It is replaced without a proof.
+        self.is_head_provisional = True
+        # Above the latest epoch while a verified transition awaits its proof of descent.
+        self.announced_epoch = 0
+        self._leaves = ProvedLeaves()
         self._genesis_membership = genesis.build_membership()
         # Entry `e` ends epoch `e`.
         self._transitions: list[Transition] = []
         self._first_trusted_epoch = 0
-        # No block up to this height consumed a reference. It is final once rule version 2 has begun.
-        self.last_version_1_height = 0
-        # The last height under an earlier rule version. Up to it, a body of version 1 may have settled a reference.
-        self.last_unprotected_height = 0
-        # The payment window covers no lower height, even if the longest lifetime has grown since (V11).
-        self.min_unused_through = 0
+        # The last block before rule version 4, on a chain that has been upgraded to it.
+        self.upgrade_header: Header | None = None
         self._headers: dict[int, VerifiedHeader] = {}
         # The heights of the headers that may be evicted, in the order of insertion.
         self._eviction_queue: deque[int] = deque()
@@ -91,27 +102,21 @@ class VerifiedChain:
     def get_latest_epoch(self) -> int:
         return len(self._transitions)
 
+    def get_latest_membership(self) -> Membership:
+        return self._get_membership(self.get_latest_epoch())
+
+    def get_rules(self) -> Rules:
+        return self._get_membership(self.get_latest_epoch()).rules or Rules(version=1)
+
     def count_members(self) -> int:
-        rules = self._get_membership(self.get_latest_epoch()).rules
-        return len(rules.members) if rules else 0
+        return len(self.get_rules().members)
 
     def get_rule_version(self) -> int:
         rules = self._get_membership(self.get_latest_epoch()).rules
         return rules.version if rules else 1
 
-    def get_max_lifetime(self) -> int | None:
-        return self._get_membership(self.get_latest_epoch()).compute_max_lifetime()
-
-    def get_max_lifetime_ms(self) -> int:
-        """Return 0 under rule version 1."""
-        return (self.get_max_lifetime() or 0) * self.get_block_interval_ms()
-
-    def get_payments_after(self) -> int:
-        """Return the lowest `unused_through` of a body that a later block can execute (V12)."""
-        with self._lock:
-            if self.head.height < self._get_first_height(self.get_latest_epoch()):
-                return self.min_unused_through
-            return max(self.min_unused_through, self.head.height - (self.get_max_lifetime() or 0))
+    def has_order_rules(self) -> bool:
+        return self.get_rule_version() >= ORDER_RULE_VERSION
 
     def get_block_interval_ms(self) -> int:
         return self._get_membership(self.get_latest_epoch()).parameters.block_interval_ms
@@ -122,23 +127,23 @@ class VerifiedChain:
     def get_header(self, height: int) -> VerifiedHeader | None:
         return self.genesis_header if height == 0 else self._headers.get(height)
 
-    def find_certified_from(self, height: int) -> CertifiedHeader | None:
-        """Return the lowest cached certificate from `height` on."""
-        with self._lock:
-            return self._certificates.get(min((key for key in self._certificates if key >= height), default=height))
-
     def get_snapshot(self) -> tuple[CertifiedHeader | None, list[Transition]]:
         """Return the head with its certificate, and every transition."""
         with self._lock:
             return self._certificates.get(self.head.height), list(self._transitions)
 
     def get_first_trusted_height(self) -> int:
-        """Return the lowest height whose certificate suffices. A lower header needs a hash chain to a higher one."""
+        """Return the lowest height whose keys are not retired."""
         return min(self.head.height, self._get_first_height(self._first_trusted_epoch))
 
+    def get_first_linkable_height(self) -> int:
+        """Return the lowest height that needs no hash chain: a proof links it, or its certificate suffices."""
+        height, ancestors = self.get_first_trusted_height(), self.head.ancestors
+        return min(height, ancestors.first_height) if ancestors else height
+
     def get_max_link_length(self) -> int:
-        """Return the length of the longest hash chain. It covers the bound of every recent order."""
-        return max(MAX_REQUIRED_LINK_LENGTH, self.get_max_lifetime() or 0)
+        """Return the length of the longest hash chain. It covers the lifetime of an order."""
+        return max(MIN_LINK_LENGTH, self._get_membership(self.get_latest_epoch()).compute_max_lifetime() or 0)
 
     def _get_first_height(self, epoch: int) -> int:
         return self._transitions[epoch - 1].certified.header.height + 1 if epoch else 1
@@ -161,10 +166,9 @@ class VerifiedChain:
         )
 
     def _verify_finality(self, header: Header, certificate: Certificate) -> None:
-        subject = (certificate.phase, certificate.height, bytes.fromhex(certificate.value.block_hash))
-        if subject != ("precommit", header.height, header.compute_hash()):
-            raise VerificationError(f"the certificate is not a precommit certificate for header {header.height}")
-        verify_certificate(self.chain_id, self._get_membership(header.membership_epoch), certificate)
+        verify_finality(
+            self.chain_id, self._get_membership(header.membership_epoch), CertifiedHeader(header, certificate)
+        )
 
     def verify_header(self, header: Header, certificate: Certificate) -> VerifiedHeader:
         """Check the certificate under the membership of its epoch, whether or not those keys are retired."""
@@ -180,15 +184,46 @@ class VerifiedChain:
             return False
         return True
 
-    def append_transition(self, transition: Transition) -> None:
+    def is_doubtful(self, certified: CertifiedHeader) -> bool:
+        """Whether a restart follows `certified`. Its certificate then proves no conflict (F11).
+
+        A branch that no manifest names may begin at any height.
+        """
+        return certified.header.incarnation < self.get_latest_membership().get_incarnation()
+
+    def _check_manifests(self, certified: CertifiedHeader) -> None:
+        restarts = (transition.membership.restart for transition in self._transitions)
+        if self.is_doubtful(certified) and any(item and discards_header(item.manifest, certified) for item in restarts):
+            raise build_discard_error(certified)
+
+    def check_epoch_end(self, certified: CertifiedHeader) -> None:
+        """Compare `certified`, whose certificate is valid, with the known transition that ends its epoch."""
+        known = self._transitions[certified.header.membership_epoch].certified
+        if VerifiedHeader.from_certified(known) != VerifiedHeader.from_certified(certified):
+            raise self._build_refutation(known, certified)
+
+    def append_transition(self, transition: Transition, proofs: Proofs = ()) -> None:
         """A transition into a known epoch is compared with the known one."""
         epoch = transition.certified.header.membership_epoch
         if self._transitions[epoch : epoch + 1] != [transition]:
             self._verify_finality(transition.certified.header, transition.certified.certificate)
-            self.append_verified_transition(transition)
+            self._verify_incarnation(transition)
+            self.append_verified_transition(transition, proofs)
 
-    def append_verified_transition(self, transition: Transition) -> None:
-        """Check everything except the signatures."""
+    def _verify_incarnation(self, transition: Transition) -> None:
+        """A transition that changes the incarnation needs a manifest whose base is its parent."""
+        header, restart = transition.certified.header, transition.membership.restart
+        previous = self._get_membership(header.membership_epoch)
+        if header.incarnation != transition.membership.get_incarnation() or (
+            header.incarnation != previous.get_incarnation()
+            and not (restart and is_first_block(restart.manifest, header))
+        ):
+            raise VerificationError(f"block {header.height} does not match the restart manifest of its incarnation")
+        if restart and header.incarnation != previous.get_incarnation():
+            verify_restart(self.chain_id, previous, restart)
+
+    def append_verified_transition(self, transition: Transition, proofs: Proofs | None = ()) -> None:
+        """Check everything except the signatures. `proofs` is as in `insert_certified`."""
         certified, membership = transition.certified, transition.membership
         epoch, height = certified.header.membership_epoch, certified.header.height
         hashes = bytes.fromhex(certified.certificate.value.block_hash + certified.header.next_membership_hash)
@@ -196,19 +231,17 @@ class VerifiedChain:
             raise VerificationError(f"header {height} does not commit to this successor of epoch {epoch}")
         with self._lock:
             if epoch < self.get_latest_epoch():
-                return check_same_block(self._transitions[epoch].certified, certified)
+                return self.check_epoch_end(certified)
             self._check_epoch(certified.header)
             if min(self.head.height, self.committed_height) > height:
                 raise self._build_conflict(height + 1, certified)
-            self.insert_certified(certified)
-            self._retain_heights(range(height + 1))
-            self.head = self._headers[height]
-            if (max_lifetime := self.get_max_lifetime()) is None:
-                self.last_version_1_height = self.min_unused_through = height
-            else:
-                self.min_unused_through = max(self.min_unused_through, height - max_lifetime)
-            if max_lifetime is None or (membership.rules and membership.rules.version > self.get_rule_version()):
-                self.last_unprotected_height = height
+            # Former keys may have forged those. The survey compares them again once it knows whether they are retired.
+            self._discard_uncommitted_headers()
+            self.announced_epoch, is_provisional = epoch + 1, self.is_head_provisional or self.head.height == 0
+            self.insert_certified(certified, proofs)
+            self.is_head_provisional = is_provisional
+            if not self.has_order_rules() and membership.rules and membership.rules.version >= ORDER_RULE_VERSION:
+                self.upgrade_header = certified.header
             first_trusted_epoch = self._first_trusted_epoch
             for former_epoch in reversed(range(first_trusted_epoch, epoch + 1)):
                 if is_retired(self._get_membership(former_epoch), membership):
@@ -217,6 +250,16 @@ class VerifiedChain:
                     break
             # One statement, so that no interrupt records the transition without the retirement.
             self._transitions, self._first_trusted_epoch = [*self._transitions, transition], first_trusted_epoch
+
+    def _discard_uncommitted_headers(self) -> None:
+        last_height = max(self.committed_height, self._get_first_height(self.get_latest_epoch()) - 1)
+        if self.head.height <= last_height:
+            return
+        head_height = max((height for height in self._certificates if height <= last_height), default=0)
+        kept = self._certificates.get(head_height)
+        self.head = VerifiedHeader.from_certified(kept) if kept else self.genesis_header
+        self._retain_heights(range(head_height + 1))
+        self._leaves = ProvedLeaves()
 
     def _retain_heights(self, heights: range) -> None:
         self._headers = {height: header for height, header in self._headers.items() if height in heights}
@@ -231,10 +274,81 @@ class VerifiedChain:
             if self._headers.get(header.height) != header and not (child and child.parent_value == header.value):
                 return None
             self._insert_header(header)
+            self.is_head_provisional = False
             return header
 
-    def insert_certified(self, certified: CertifiedHeader, has_witnesses: bool = False) -> VerifiedHeader:
-        """Cache a header whose certificate is verified, unless it contradicts a transition or a cached header."""
+    def contains_header(self, header: VerifiedHeader) -> bool:
+        """Whether `header` is cached, or proved to be an ancestor of the head."""
+        child = self._headers.get(header.height + 1)
+        is_parent = child is not None and child.parent_value == header.value
+        return is_parent or self._headers.get(header.height) == header or self._leaves.contains_header(header)
+
+    def _check_ancestor(self, header: VerifiedHeader, certified: CertifiedHeader, proofs: Proofs) -> None:
+        """Check that `header`, which is not above the head, is in its history (K5)."""
+        self._check_manifests(certified)
+        if self.contains_header(header):
+            return
+        relation = self._leaves.relate_lower(self.head, header, self._headers, proofs)
+        # Former keys can forge any number of such blocks, which must not stop a client.
+        if header.height >= self.get_first_trusted_height():
+            if relation is Relation.DIVERGED:
+                raise self._build_conflict(self.head.height, certified)
+        elif relation is Relation.DIVERGED:
+            raise NotAncestorError(
+                f"the keys that certify block {header.height} have been replaced, and the chain lacks it"
+            )
+        elif relation is Relation.BEFORE_ACCUMULATOR:
+            raise UnlinkedError(
+                f"block {header.height} is unlinked: the keys that certify it have been replaced, and it precedes "
+                "rule version 4"
+            )
+
+    def _check_descendant(self, header: VerifiedHeader, certified: CertifiedHeader, proofs: Proofs | None) -> None:
+        """Check that `header`, which is above the head, may replace it (K3). The caller must then do that."""
+        head = self.head
+        if head.height == 0 or head.value == header.parent_value:
+            return
+        is_linked = header.commits_to(head.height)
+        if (
+            proofs is not None
+            and not self.is_head_provisional
+            and self._leaves.relate_higher(head, header, proofs) is Relation.DIVERGED
+        ):
+            raise self._build_conflict(head.height, certified)
+        # A head that only former keys certify needs a hash chain like any other.
+        if self.is_head_provisional or not (
+            is_linked or head.height >= self._get_first_height(self._first_trusted_epoch)
+        ):
+            self._headers, self._eviction_queue = {}, deque()
+
+    def import_head(
+        self, transitions: Sequence[Transition], head: CertifiedHeader, common_height: int, proofs: Proofs
+    ) -> None:
+        """Adopt what another process has stored. `head` is known to descend from the blocks up to `common_height`."""
+        with self._lock:
+            required_proofs = None if self.head.height <= common_height else proofs
+            try:
+                for transition in transitions:
+                    self.append_verified_transition(transition, required_proofs)
+                self.verify_header(head.header, head.certificate)
+                with suppress(UnlinkedError):
+                    self.insert_certified(head, required_proofs)
+            except NotAncestorError:
+                # An answer has relied on it.
+                raise ConflictError(self._certificates[self.head.height], head) from None
+            self.committed_height = max(self.committed_height, head.header.height)
+
+    def export_head(self) -> tuple[CertifiedHeader | None, list[Transition]]:
+        """Like `get_snapshot`, for a head on which other processes will rely."""
+        with self._lock:
+            self.is_head_provisional &= self.head.height == 0
+            return self.get_snapshot()
+
+    def insert_certified(self, certified: CertifiedHeader, proofs: Proofs | None = ()) -> VerifiedHeader:
+        """Cache a header whose certificate is verified, once `proofs` link it to the head.
+
+        `proofs` is None if another process has proved that it descends from the head (K2).
+        """
         header = VerifiedHeader.from_certified(certified)
         height = header.height
         with self._lock:
@@ -242,11 +356,11 @@ class VerifiedChain:
             for cached in filter(None, map(self._headers.get, (height - 1, height, height + 1))):
                 if cached != header and cached.value != header.parent_value and cached.parent_value != header.value:
                     raise self._build_conflict(cached.height, certified)
-            if height < self.get_first_trusted_height() and not (has_witnesses or self.insert_matching(certified)):
-                raise VerificationError(f"the keys that certify block {height} have been replaced")
-            if self.head.height + 1 == self._get_first_height(self._first_trusted_epoch) < height:
-                # A head that only former keys certify needs a hash chain too, once a later header is known.
-                self._headers, self._eviction_queue = {}, deque()
+            if height > self.head.height:
+                self._check_descendant(header, certified, proofs)
+            elif proofs is not None:
+                self._check_ancestor(header, certified, proofs)
+            self.is_head_provisional = False
             self._certificates.setdefault(height, certified)
             if len(self._certificates) > MAX_CACHED_CERTIFICATES:
                 del self._certificates[min(self._certificates)]
@@ -260,7 +374,7 @@ class VerifiedChain:
         if not is_new:
             return
         # A link of the hash chain stays until the next retirement, because it costs every link above it.
-        link_depth = self.get_first_trusted_height() - header.height
+        link_depth = self.get_first_linkable_height() - header.height
         if self._first_trusted_epoch and 0 <= link_depth <= self.get_max_link_length():
             return
         self._eviction_queue.append(header.height)
@@ -270,6 +384,13 @@ class VerifiedChain:
             else:
                 self._headers.pop(height, None)
 
-    def _build_conflict(self, height: int, certified: CertifiedHeader) -> ConflictError:
+    def _build_conflict(self, height: int, certified: CertifiedHeader) -> QledgerError:
         """Pair `certified` with the lowest cached certificate that vouches for the cached header at `height`."""
-        return ConflictError(self._certificates[min(key for key in self._certificates if key >= height)], certified)
+        known = self._certificates[min(key for key in self._certificates if key >= height)]
+        # A cached header from before the accumulator may itself be of the discarded branch.
+        is_kept = height == self.head.height or self.head.commits_to(height)
+        return self._build_refutation(known, certified) if is_kept else ConflictError(known, certified)
+
+    def _build_refutation(self, kept: CertifiedHeader, certified: CertifiedHeader) -> QledgerError:
+        """Return the error for a valid `certified` that contradicts `kept`, which is in the history of the head."""
+        return build_discard_error(certified) if self.is_doubtful(certified) else ConflictError(kept, certified)

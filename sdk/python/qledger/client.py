@@ -1,46 +1,47 @@
 """The client: the public operations over a set of nodes."""
 
+import copy
 import os
 import threading
 from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
+from concurrent.futures import Future
 from dataclasses import replace
 from functools import partial, wraps
 from pathlib import Path
 from typing import Concatenate, ParamSpec, Self, TypeVar
 
-from .actions import Action, Cancel, Post, Void, encode_action
-from .arguments import Reference, Timestamp, check_bytes, check_integer
+from .actions import CANCEL, Action, Cancel
+from .arguments import Reference, Timestamp, check_bytes, check_integer, parse_reference
+from .banking import Annotations, BankingReader
 from .chain import VerifiedHeader
-from .coalescing import OWN_THREAD, Steps
 from .components import Components, Settings
 from .cutoff import CutoffReader
 from .deadlines import MAX_LIMITED_PAYMENTS, run_with_timeout
 from .errors import QledgerError
-from .groups import Group, build_group_bodies
+from .groups import Group, build_group_bodies, sign_group_orders
 from .keys import SecretKey
-from .outcomes import Decided, Outcome, Settled, build_unknown, decide_outcome
+from .outcomes import INVALID_SIGNATURE, Outcome, build_unknown
 from .payer import Keys, select_keys
-from .payments import Payment
+from .payments import Payment, check_not_future, find_creation_time, generate_payment, get_clock_ms, sign_transaction
 from .records import Account, Receipt, StatementEntry
-from .resolver import INVALID_SIGNATURE
-from .schema import Genesis
+from .schema import Asset, Genesis
 from .state import get_default_directory
-from .stream import BlockEnd, Cursor, iterate_receipts
-from .transactions import MAX_LIFETIME, Order, Transaction, draw_reference, pack_lists, sign_bulk, split_units
+from .stream import BlockEnd, Cursor, iterate_events, iterate_own_blocks, iterate_whole_blocks
+from .transactions import Order, Transaction, pack_lists, split_units
 from .transport import normalize_urls
 from .views import PaymentView
 
-# In blocks. Well below MAX_LIFETIME, so that a lagging node still admits the transaction.
-DEFAULT_LIFETIME = 600
 # A request of this many transactions is below the 1 MiB that reverse proxies accept by default.
 CHUNK_SIZE = 4096
-# The `unused_through` of a random reference. It is lowered to the verified height.
-MAX_HEIGHT = (1 << 63) - 1
+UPGRADE_PAUSE_MS = 5000
+# Within this many blocks after the upgrade, a clock may still be below the floor (V35).
+UPGRADE_BLOCK_COUNT = 1024
 # Longer waits overflow the interpreter's timers.
 MAX_TIMEOUT_S = int(threading.TIMEOUT_MAX)
 
 P = ParamSpec("P")
 T = TypeVar("T")
+R = TypeVar("R")
 
 
 def limit_call(method: Callable[Concatenate["Client", P], T]) -> Callable[Concatenate["Client", P], T]:
@@ -135,58 +136,92 @@ class Client:
         """Raise ApiError with code `not_found` if a proof shows that the account does not exist."""
         return self._components.accounts.get_account(account)
 
-    def compute_expiry_height(self, lifetime: int = DEFAULT_LIFETIME) -> int:
-        """Return the height `lifetime` blocks after the latest one."""
-        if not 1 <= lifetime <= MAX_LIFETIME:
-            raise ValueError(f"lifetime is {lifetime}, expected 1 to {MAX_LIFETIME}")
-        return self.get_latest_header().height + lifetime
+    def list_assets(self) -> list[Asset]:
+        """Return the verified assets, by id. The list is empty until the operators have named asset 0."""
+        self.get_latest_header()
+        return copy.deepcopy(self._components.chain.get_rules().assets)
+
+    @property
+    def _banking(self) -> BankingReader:
+        return BankingReader(self._components.session, self._components.reader)
 
     @limit_call
+    def get_receipt(self, height: int, index: int) -> Receipt:
+        """Return the proved receipt at this position. An ApiError with code `not_found` has no proof."""
+        return self._banking.get_receipt(height, index)
+
+    @limit_call
+    def get_annotations(self, receipt: Receipt) -> Annotations:
+        """Return the proved message hash and link of a transfer or a hold."""
+        return self._banking.get_annotations(receipt)
+
+    @limit_call
+    def get_returned_payment(self, receipt: Receipt) -> Receipt:
+        """Return the proved payment that the return `receipt` names. Raise ValueError if its link is invalid (O16)."""
+        return self._banking.get_returned_payment(receipt)
+
+    def _require_order_rules(self) -> None:
+        """Raise ValueError under a rule version below 4 (O4). The version never falls, so 4 needs no request."""
+        if (chain := self._components.chain).has_order_rules():
+            return
+        self.get_latest_header()
+        if not chain.has_order_rules():
+            raise ValueError(
+                f"the chain runs rule version {chain.get_rule_version()}, under which this client signs nothing; its "
+                "operators must run `qledger upgrade`"
+            )
+
+    @limit_call
+    def create_payment(self, sender: int, action: Action, *, deadline_ms: int = 0) -> Payment:
+        """Return a new order with a random reference. Store its `reference` and `created_at` before sending it."""
+        self._require_order_rules()
+        chain, created_ms = self._components.chain, get_clock_ms()
+        if (upgrade := chain.upgrade_header) and chain.head.height < upgrade.height + UPGRADE_BLOCK_COUNT:
+            # The first block of version 4 sets the floor, and no later block has an earlier time (O2).
+            head = self._components.reader.get_header(max(chain.head.height, upgrade.height + 1))
+            created_ms = max(created_ms, head.time_ms + UPGRADE_PAUSE_MS)
+        return generate_payment(sender, action, created_ms, deadline_ms)
+
     def send_payment(self, key: SecretKey, payment: Payment) -> Outcome:
         """Safe to repeat: a retry returns the first receipt. After OutcomeUnknown, call it again or cancel."""
+        return self._send_orders(key, [payment.encode_order()], is_cancel=False)[0]
+
+    def start_payment(self, key: SecretKey, payment: Payment) -> Future[Outcome]:
+        """Like `send_payment`, without waiting, so one thread can have many payments open.
+
+        The future cannot be cancelled. Its callbacks run in the client's threads, and must not block.
+        """
         order = payment.encode_order()
-        key = key if isinstance(key, SecretKey) else select_keys(key, [order])[payment.sender]
-        return self._components.single_payer.send_payment(key, order)
+        check_not_future(order.created_ms)
+        return run_with_timeout(self._settings.timeout_s, self._start_order, key, order)
+
+    def _start_order(self, key: SecretKey, order: Order) -> Future[Outcome]:
+        components = self._components
+        try:
+            self._require_order_rules()
+        except QledgerError as error:
+            (future := Future[Outcome]()).set_result(build_unknown(error))
+            return future
+        return components.session.start_steps(components.payer.send_order(key, order))
 
     def send_payments(self, keys: Keys, payments: Iterable[Payment]) -> list[Outcome]:
         """Sign in bulks, with one key or a key by sender. The order of execution is not specified."""
-        orders = [payment.encode_order() for payment in payments]
-        return self._limit_batch(len(orders), partial(self._decide_orders, keys, orders, is_cancel=False))
-
-    def _limit_batch(self, payment_count: int, run_batch: Callable[[], T]) -> T:
-        is_limited = payment_count <= MAX_LIMITED_PAYMENTS
-        return run_with_timeout(self._settings.timeout_s, run_batch) if is_limited else run_batch()
+        return self._send_orders(keys, [payment.encode_order() for payment in payments], is_cancel=False)
 
     def cancel_payment(
-        self,
-        key: SecretKey,
-        sender: int,
-        reference: Reference,
-        *,
-        created_at: Timestamp | None = None,
-        unused_through: int | None = None,
+        self, key: SecretKey, sender: int, reference: Reference, *, created_at: Timestamp | None = None
     ) -> Outcome:
-        """Decide a payment in doubt. Return Cancelled, or the result that it already has.
+        """Decide the payment with this `created_at`. Return Cancelled, or the outcome that it already has."""
+        return self.send_payment(key, Payment(sender, reference, Cancel(), created_at=created_at))
 
-        `created_at` and `unused_through` are those of that payment.
-        """
-        cancel = Payment(sender, reference, Cancel(), created_at=created_at, unused_through=unused_through)
-        return self.send_payment(key, cancel)
-
-    @limit_call
     def cancel_transaction(self, key: SecretKey, transaction: Transaction) -> Outcome:
-        """Like `cancel_payment`, for the payment of a signed transaction."""
+        """Like `cancel_payment`, for the order of a signed transaction."""
         self._check_chain_ids([transaction])
-        if not transaction.is_unique():
-            raise ValueError("transaction is not a unique transaction, so it cannot be cancelled")
         if not transaction.has_valid_signature():
             return INVALID_SIGNATURE
-        order = transaction.decode_order()
-        # `sign_transaction` returns such bytes for a reference with a result, which may be a body of version 1.
-        if order.lifetime == 1 and transaction.list_heights()[-1] <= self.get_latest_header().height:
-            if isinstance(outcome := self.submit_transaction(transaction), Decided):
-                return outcome
-        return self._decide_orders(key, [order], is_cancel=True)[0]
+        if not transaction.is_current():
+            return self.submit_transaction(transaction)
+        return self._send_orders(key, [transaction.decode_order()], is_cancel=True)[0]
 
     def _check_chain_ids(self, transactions: Sequence[Transaction]) -> None:
         for index, transaction in enumerate(transactions):
@@ -194,45 +229,54 @@ class Client:
                 actual, expected = transaction.chain_id.hex(), self.chain_id.hex()
                 raise ValueError(f"transactions[{index}].chain_id is {actual}, expected {expected}")
 
-    def _decide_orders(self, keys: Keys, orders: list[Order], *, is_cancel: bool) -> list[Outcome]:
-        chunks = [orders[start : start + CHUNK_SIZE] for start in range(0, len(orders), CHUNK_SIZE)]
-        decide_chunk = partial(self._components.payer.decide_chunk, select_keys(keys, orders), is_cancel)
+    def _limit_batch(self, payment_count: int, run_batch: Callable[P, T], *arguments: P.args, **options: P.kwargs) -> T:
+        if payment_count > MAX_LIMITED_PAYMENTS:
+            return run_batch(*arguments, **options)
+        return run_with_timeout(self._settings.timeout_s, run_batch, *arguments, **options)
+
+    def _map_chunks(self, run_chunk: Callable[[list[T]], list[R]], units: Iterable[list[T]]) -> list[R]:
+        results = self._components.nodes.workers.map_concurrently(run_chunk, pack_lists(units, CHUNK_SIZE))
+        return [result for chunk in results for result in chunk]
+
+    def _send_orders(self, keys: Keys, orders: list[Order], *, is_cancel: bool) -> list[Outcome]:
+        if not isinstance(keys, SecretKey):
+            keys = select_keys(keys, orders)
+        for order in orders:
+            check_not_future(order.created_ms)
+        return self._limit_batch(len(orders), self._send_chunks, keys, is_cancel, orders)
+
+    def _send_chunks(self, keys: Keys, is_cancel: bool, orders: list[Order]) -> list[Outcome]:
+        components = self._components
         try:
-            # A ValueError must precede the submission of every chunk.
-            self._components.session.run_steps(self._components.references.require_freeze_mask(orders))
+            self._require_order_rules()
         except QledgerError as error:
             return [build_unknown(error)] * len(orders)
-        return self._run_chunks(decide_chunk, chunks)
+        if len(orders) > CHUNK_SIZE:
+            return self._map_chunks(partial(self._send_chunks, keys, is_cancel), ([order] for order in orders))
+        return components.session.run_steps(components.payer.send_orders(keys, is_cancel, orders)) if orders else []
 
-    def _run_chunks(self, decide_chunk: Callable[[T], Steps[list[Outcome]]], chunks: list[T]) -> list[Outcome]:
-        session = self._components.session
-        outcome_lists = session.nodes.workers.map_concurrently(
-            lambda chunk: session.run_steps(decide_chunk(chunk)), chunks
-        )
-        return [outcome for outcomes in outcome_lists for outcome in outcomes]
+    def find_outcome(self, payment: Payment) -> Outcome | None:
+        """Return the outcome of an order, without its key. None if no node proves one: the order may be open."""
+        return self.find_outcomes([payment])[0]
+
+    def find_outcomes(self, payments: Iterable[Payment]) -> list[Outcome | None]:
+        units = [[payment.encode_order()] for payment in payments]
+        return self._limit_batch(len(units), partial(self._map_chunks, self._components.resolver.find_outcomes, units))
 
     @limit_call
-    def find_payment(
-        self,
-        sender: int,
-        reference: Reference,
-        *,
-        created_at: Timestamp | None = None,
-        unused_through: int | None = None,
-    ) -> Receipt | None:
-        """Return the proved receipt that consumed `reference`, which may be a cancel's.
+    def find_payment(self, sender: int, reference: Reference, *, created_at: Timestamp | None = None) -> Receipt | None:
+        """Return a proved receipt that used `reference`, under any rule version. It may be a cancel's.
 
-        None has the evidence on which the client would sign. Without that evidence, raise UnavailableError.
+        None proves nothing: only `find_outcome` shows that an order has expired.
         """
-        order = Payment(
-            sender, reference, Cancel(), created_at=created_at, unused_through=unused_through
-        ).encode_order()
+        payment_id = check_integer("sender", sender, 32), parse_reference(reference)
+        created_ms, lookup = find_creation_time(payment_id[1], created_at), self._components.resolver.lookup
         self.get_latest_header()
-        components = self._components
-        orders = components.session.run_steps(components.references.resolve_heights([order]))
-        report = components.session.run_steps(components.references.find_results(orders))
-        report.require_complete()
-        return report.results.get(order.id)
+        if created_ms is not None:
+            receipt = lookup.find_evidence([Order(payment_id, CANCEL, created_ms)])[0].get_result()
+            if receipt and receipt.is_result_of(payment_id):
+                return receipt
+        return lookup.find_reference(payment_id)
 
     @limit_call
     def get_payment_view(self, receipt: Receipt) -> PaymentView:
@@ -249,31 +293,26 @@ class Client:
     @limit_call
     def send_group(self, keys: Keys, group: Group) -> list[Outcome]:
         """Like `send_payment`, with one outcome for each leg."""
-        return self._components.session.run_steps(self._components.payer.send_group(keys, group))
+        orders = group.list_orders()
+        keys = select_keys(keys, orders)
+        check_not_future(orders[0].created_ms)
+        try:
+            self._require_order_rules()
+        except QledgerError as error:
+            return [build_unknown(error)] * len(orders)
+        return self.submit_transactions(sign_group_orders(self.chain_id, keys, orders))
 
     @limit_call
     def prepare_group(self, group: Group) -> list[Transaction]:
         """Return the unsigned legs. Pass them through each sender's `sign_group` to `submit_transactions`."""
-        orders = self._require_unused(group.list_orders(), 0)
+        orders = group.list_orders()
+        self._require_order_rules()
         public_keys = {sender: self.get_account(sender).public_key for sender in {order.id[0] for order in orders}}
         return [Transaction(self.chain_id, body + bytes(64)) for body in build_group_bodies(orders, public_keys)]
 
-    @limit_call
     def sign_group(self, key: SecretKey, group: Group, prepared: Sequence[Transaction]) -> list[Transaction]:
-        """Add the signatures of `key`, if `prepared` is exactly `group` and no sender's reference can settle twice."""
-        prepared_height = max(order.unused_through or 0 for order in group.check_legs(self.chain_id, prepared))
-        unused = self._require_unused(group.list_orders(), prepared_height)
-        unused_through = min(order.unused_through or 0 for order in unused)
-        return replace(group, unused_through=unused_through, created_at=None).sign_legs(self.chain_id, key, prepared)
-
-    def _require_unused(self, orders: Sequence[Order], min_unused_through: int) -> list[Order]:
-        steps = self._components.references.check_orders(orders, min_unused_through=min_unused_through, is_group=True)
-        unused, report = self._components.session.run_steps(steps)
-        if report.results:
-            sender, reference = min(report.results)
-            raise ValueError(f"sender {sender} has already used reference {reference.hex()}")
-        report.require_complete()
-        return unused
+        """Add the signatures of `key`, if `prepared` is exactly `group`. It asks no node."""
+        return group.sign_legs(self.chain_id, key, prepared)
 
     @limit_call
     def sign_transaction(
@@ -286,66 +325,40 @@ class Client:
         deadline_ms: int = 0,
         created_at: Timestamp | None = None,
     ) -> Transaction:
-        """Sign a unique transaction. Store it before submitting it.
-
-        If `reference` has a result, no block can execute the transaction, and its submission returns that result.
-        """
-        if reference is None:
-            payment = self._create_payment(sender, action, deadline_ms)
-        else:
-            payment = Payment(sender, reference, action, deadline_ms=deadline_ms, created_at=created_at)
-        return self._components.session.run_steps(self._sign_payments(key, [payment]))[0]
+        """Sign an order, without `reference` a new one. Store it before submitting it."""
+        if reference is None and created_at is None:
+            created_at = self.create_payment(sender, action).created_at
+        self._require_order_rules()
+        return sign_transaction(
+            self.chain_id, key, sender, action, reference=reference, created_at=created_at, deadline_ms=deadline_ms
+        )
 
     def sign_transactions(self, key: SecretKey, sender: int, actions: Iterable[Action]) -> list[Transaction]:
-        """Sign each action separately, with a random reference. `send_payments` signs in bulks."""
-        payments = [self._create_payment(sender, action, 0) for action in actions]
-        return self._components.session.run_steps(self._sign_payments(key, payments))
+        """Sign each action separately, as a new order. `send_payments` signs in bulks."""
+        return [self.sign_transaction(key, sender, action) for action in actions]
 
-    def _create_payment(self, sender: int, action: Action, deadline_ms: int) -> Payment:
-        """Draw a random reference. A repeated post or void takes the reference of the first one instead (W9)."""
-        if isinstance(action, Post | Void):
-            self.get_latest_header()
-            encoded = encode_action(action)
-            release = self._components.resolver.comparator.releases.find_claimed_release(
-                check_integer("sender", sender, 32), encoded
-            )
-            if isinstance(outcome := decide_outcome(encoded, None, None, release), Settled):
-                first = outcome.receipt
-                return Payment(
-                    sender, first.reference, action, deadline_ms=deadline_ms, unused_through=first.height - 1
-                )
-        return Payment(sender, draw_reference(action), action, deadline_ms=deadline_ms, unused_through=MAX_HEIGHT)
-
-    def _sign_payments(self, key: SecretKey, payments: Sequence[Payment]) -> Steps[list[Transaction]]:
-        requested = [payment.encode_order() for payment in payments]
-        orders = {order.id: order for order in requested}
-        unused, report = yield from self._components.references.check_orders(list(orders.values()))
-        report.require_complete()
-        orders |= {order.id: order for order in unused}
-        for payment_id, receipt in report.results.items():
-            # The body expires at the height of the result, which is finalized.
-            orders[payment_id] = orders[payment_id]._replace(unused_through=receipt.height - 1, lifetime=1)
-        if len(orders) > 1:
-            yield OWN_THREAD
-        return [sign_bulk(self.chain_id, key, [orders[item.id].encode_body(key.public_key)])[0] for item in requested]
-
-    @limit_call
     def submit_transaction(self, transaction: Transaction) -> Outcome:
-        """Send the same bytes, to further nodes if the result is late. Anything unproved gives OutcomeUnknown."""
-        self._check_chain_ids([transaction])
-        return self._components.session.run_steps(self._components.payer.submit_chunk([transaction]))[0]
+        """Send the same bytes, to further nodes if the result is late. Anything unproved gives OutcomeUnknown.
+
+        Bytes that an earlier release signed are only looked up.
+        """
+        return self.submit_transactions([transaction])[0]
 
     def submit_transactions(self, transactions: Sequence[Transaction]) -> list[Outcome]:
         """Return one outcome per transaction, in order. The order of execution is not specified."""
         self._check_chain_ids(transactions)
-        submit_chunk, chunks = self._components.payer.submit_chunk, pack_lists(split_units(transactions), CHUNK_SIZE)
-        return self._limit_batch(len(transactions), partial(self._run_chunks, submit_chunk, chunks))
+        components = self._components
+
+        def submit_chunk(chunk: list[Transaction]) -> list[Outcome]:
+            return components.session.run_steps(components.payer.submit_transactions(chunk))
+
+        return self._limit_batch(len(transactions), partial(self._map_chunks, submit_chunk, split_units(transactions)))
 
     @limit_call
     def wait_for_outcome(self, transaction_id: bytes) -> Outcome:
         """Wait for a transaction's receipt without sending it, and return the outcome of its payment.
 
-        An id without a receipt may be mistyped, so it gives OutcomeUnknown. Only a submission gives Expired.
+        An id without a receipt may be mistyped, so it gives OutcomeUnknown. Only an order can be Expired.
         """
         try:
             receipt = self._components.submitter.wait_for_receipt(check_bytes("transaction_id", transaction_id, 32))
@@ -376,9 +389,25 @@ class Client:
 
         None is omitted or repeated, whatever `verify_completeness` is: the client downloads every block's receipts,
         104 bytes each. UnavailableError is raised if no block arrives within the timeout, as in a halt; call again
-        with the last cursor.
+        with the last cursor. A member's token needs `stream_own_receipts`.
         """
         selected = frozenset(check_integer("account", account, 32) for account in accounts)
+        start = self._resolve_cursor(cursor)
+        return iterate_events(iterate_whole_blocks(self._components, selected, start.height), start)
+
+    def stream_own_receipts(
+        self, accounts: Iterable[int], cursor: Cursor | None = None
+    ) -> Generator[Receipt | BlockEnd, None, None]:
+        """Like `stream_receipts`, for a member's token. It reads each of `accounts` for every block.
+
+        No statement entry is omitted, but a node can omit another receipt, such as a rejection.
+        """
+        if not (selected := frozenset(check_integer("account", account, 32) for account in accounts)):
+            raise ValueError("accounts is empty, expected at least one account")
+        start = self._resolve_cursor(cursor)
+        return iterate_events(iterate_own_blocks(self._components, selected, start.height), start)
+
+    def _resolve_cursor(self, cursor: Cursor | None) -> Cursor:
         height, index = cursor or Cursor(self.get_latest_header().height + 1)
         start = Cursor(check_integer("cursor.height", height, 63), check_integer("cursor.receipt_index", index, 32))
-        return iterate_receipts(self._components.reader, selected, max(start, Cursor(1)))
+        return max(start, Cursor(1))

@@ -8,13 +8,13 @@ A signal handler can raise between any two calls of a calling thread. So whateve
 or is restored by a waiting caller.
 """
 
-import inspect
 import math
 import queue
 import threading
 import time
 from collections import deque
 from collections.abc import Callable, Generator
+from concurrent.futures import Future
 from contextlib import suppress
 from functools import partial
 from typing import Any, Generic, TypeVar, cast
@@ -28,9 +28,10 @@ MAX_BATCH_SIZE = 4096
 MAX_WAKING_THREADS = 2
 # Above this many running batches the interval grows in proportion, so that a delay causes fewer requests, not more.
 BASE_BATCH_COUNT = 4
-START_INTERVAL_S = 0.005
 # How soon a waiting call redoes a step of scheduling that an interrupted call has left incomplete.
 RECOVERY_INTERVAL_S = 1.0
+# Further calls without a thread are refused.
+MAX_PENDING_FUTURES = 65_536
 # Lets a batch that times out together with its call report the nodes' errors.
 BATCH_ERROR_MARGIN_S = 0.25
 
@@ -74,45 +75,66 @@ class WakeupQueue:
 class Task(Generic[T]):
     """One call, from its first step until its caller has the result."""
 
-    __slots__ = ("_steps", "_workers", "_wakeups", "_signal", "_ended", "_result", "_coalescer", "_expiry", "deadline")
+    __slots__ = ("_steps", "_workers", "_coalescer", "_waiter", "deadline")
 
-    def __init__(self, steps: Steps[T], workers: WorkerPool, wakeups: WakeupQueue) -> None:
-        self._steps, self._workers, self._wakeups = steps, workers, wakeups
-        self._signal: Signal = queue.SimpleQueue()
-        # Acquired once: by the last step, or by a caller that was interrupted.
-        self._ended = threading.Lock()
-        self._result: T | Exception
-        self._coalescer: Coalescer[Any] | None = None
+    def __init__(self, steps: Steps[T], workers: WorkerPool) -> None:
+        self._steps, self._workers = steps, workers
         self.deadline = CALL_DEADLINE.get()
-        # When the call leaves its current batch, which may also serve calls with later deadlines.
-        self._expiry: tuple[float, Waiter[Any]] | None = None
+        self._coalescer: Coalescer[Any] | None = None
+        self._waiter: Waiter[Any] | None = None
 
     def has_ended(self) -> bool:
-        return self._ended.locked()
+        raise NotImplementedError
+
+    def _deliver_result(self, result: T | Exception) -> None:
+        raise NotImplementedError
 
     def run_step(self, error: Exception | None = None) -> None:
         if self.has_ended():
             return
         try:
-            advance = partial(self._steps.throw, error) if error else self._steps.__next__
-            self._expiry = None
+            self._waiter, advance = None, partial(self._steps.throw, error) if error else self._steps.__next__
             return self._start_request(run_with_deadline(self.deadline, advance))
         except StopIteration as stop:
-            self._result = stop.value
+            result = stop.value
         except Exception as failure:
-            self._result = failure
-        if self._ended.acquire(blocking=False):
-            self._wakeups.schedule_wakeup(self._signal)
+            result = failure
+        self._deliver_result(result)
 
     def _start_request(self, request: Request) -> None:
         if request is None:
             return self._workers.start_task(self.run_step)
         self._coalescer, item, size = request
-        waiter = Waiter(item, size, self)
-        # Steps that have not started could not catch the error.
-        if inspect.getgeneratorstate(self._steps) == inspect.GEN_SUSPENDED:
-            self._expiry = compute_step_end(self.deadline) + BATCH_ERROR_MARGIN_S, waiter
+        waiter = self._waiter = Waiter(item, size, self)
         request[0].add_waiter(waiter)
+
+    def check_progress(self) -> None:
+        """Must run every RECOVERY_INTERVAL_S until the call has ended."""
+        if self._coalescer:
+            self._coalescer.schedule_batch()
+        if (waiter := self._waiter) and time.monotonic() >= waiter.expiry_time:
+            error = UnavailableError("no verified result before the timeout")
+            self._workers.start_task(partial(waiter.resume_call, error))
+
+
+class BlockingTask(Task[T]):
+    __slots__ = ("_wakeups", "_signal", "_ended", "_result")
+
+    def __init__(self, steps: Steps[T], workers: WorkerPool, wakeups: WakeupQueue) -> None:
+        super().__init__(steps, workers)
+        self._wakeups = wakeups
+        self._signal: Signal = queue.SimpleQueue()
+        # Acquired once: by the last step, or by a caller that was interrupted.
+        self._ended = threading.Lock()
+        self._result: T | Exception
+
+    def has_ended(self) -> bool:
+        return self._ended.locked()
+
+    def _deliver_result(self, result: T | Exception) -> None:
+        self._result = result
+        if self._ended.acquire(blocking=False):
+            self._wakeups.schedule_wakeup(self._signal)
 
     def _wait_for_signal(self) -> None:
         while True:
@@ -122,11 +144,7 @@ class Task(Generic[T]):
                 if self.has_ended():
                     # The wakeup lacks a permit, which an interrupted call may have lost.
                     return self._wakeups.release_permit()
-                if self._coalescer:
-                    self._coalescer.schedule_batch()
-                if (expiry := self._expiry) and time.monotonic() >= expiry[0]:
-                    error = UnavailableError("no verified result before the timeout")
-                    self._workers.start_task(partial(expiry[1].resume_call, error))
+                self.check_progress()
 
     def wait_for_result(self, first_request: Request) -> T:
         try:
@@ -140,13 +158,38 @@ class Task(Generic[T]):
         return self._result
 
 
+class FutureTask(Task[T]):
+    """A call for which no thread waits. It is in `pending` until it has ended."""
+
+    __slots__ = ("future", "_pending")
+
+    def __init__(self, steps: Steps[T], workers: WorkerPool, pending: set["FutureTask[Any]"]) -> None:
+        super().__init__(steps, workers)
+        self.future: Future[T] = Future()
+        # A sent order may still settle, so the future must not report that it is cancelled.
+        self.future.set_running_or_notify_cancel()
+        self._pending = pending
+
+    def has_ended(self) -> bool:
+        return self not in self._pending
+
+    def _deliver_result(self, result: T | Exception) -> None:
+        self._pending.discard(self)
+        if isinstance(result, Exception):
+            self.future.set_exception(result)
+        else:
+            self.future.set_result(result)
+
+
 class Waiter(Generic[T]):
     """One call's item in a batch."""
 
-    __slots__ = ("item", "size", "_task", "_resumed")
+    __slots__ = ("item", "size", "expiry_time", "_task", "_resumed")
 
     def __init__(self, item: T, size: int, task: Task[Any]) -> None:
         self.item, self.size, self._task, self._resumed = item, size, task, threading.Lock()
+        # When the call leaves this batch, which may also serve calls with later deadlines.
+        self.expiry_time = compute_step_end(task.deadline) + BATCH_ERROR_MARGIN_S
 
     def get_deadline(self) -> float:
         return self._task.deadline
@@ -217,16 +260,39 @@ class Coalescer(Generic[T]):
 class Scheduler:
     def __init__(self, workers: WorkerPool) -> None:
         self._workers, self._wakeups = workers, WakeupQueue()
-        self._starter = Coalescer[None](workers, START_INTERVAL_S, lambda _: None)
+        self._future_tasks: set[FutureTask[Any]] = set()
+        # Held by the one thread that checks the progress of `_future_tasks`.
+        self._monitor_lock = threading.Lock()
 
     def run_steps(self, steps: Steps[T]) -> T:
-        """Run `steps` on worker threads, and return its result or raise its exception."""
-        return Task(steps, self._workers, self._wakeups).wait_for_result((self._starter, None, 0))
-
-    def run_from_caller(self, steps: Steps[T]) -> T:
-        """Like `run_steps`, but the calling thread runs the first step."""
+        """Run the first step in this thread and the others in worker threads. Return or raise the result."""
         try:
             request = next(steps)
         except StopIteration as stop:
             return cast(T, stop.value)
-        return Task(steps, self._workers, self._wakeups).wait_for_result(request)
+        return BlockingTask(steps, self._workers, self._wakeups).wait_for_result(request)
+
+    def start_steps(self, steps: Steps[T]) -> Future[T]:
+        """Like `run_steps`, without waiting."""
+        if len(self._future_tasks) >= MAX_PENDING_FUTURES:
+            raise UnavailableError(f"{MAX_PENDING_FUTURES} started calls have no result yet, so this one was not sent")
+        task = FutureTask(steps, self._workers, self._future_tasks)
+        try:
+            self._future_tasks.add(task)
+            task.run_step()
+            if not self._monitor_lock.locked():
+                self._workers.start_task(self._monitor_tasks)
+        except BaseException:
+            self._future_tasks.discard(task)
+            raise
+        return task.future
+
+    def _monitor_tasks(self) -> None:
+        # A task that is added while the lock is held is seen by the check after its release.
+        while self._future_tasks and self._monitor_lock.acquire(blocking=False):
+            try:
+                time.sleep(RECOVERY_INTERVAL_S)
+                for task in self._future_tasks.copy():
+                    task.check_progress()
+            finally:
+                self._monitor_lock.release()

@@ -1,7 +1,9 @@
-"""Merkle commitments and proofs (E14 to E16 of spec/execution.md, V22 of spec/execution-2.md)."""
+"""Merkle commitments and proofs (E14 to E16 of spec/execution.md, V22 and V64 of spec/execution-*.md)."""
 
+import io
 from collections.abc import Sequence
 from hashlib import sha256
+from typing import NamedTuple
 
 from .errors import VerificationError
 from .records import RECEIPT
@@ -12,6 +14,25 @@ RECEIPTS_TAG = 0x06
 SALTED_RECEIPTS_TAG = 0x0E
 # The bytes of a receipt before its balances and entry counts.
 PUBLIC_RECEIPT_SIZE = 72
+# The versions of a `QLRC` list: E16, V22 and V64.
+GROUPED, SALTED, BLINDED = 1, 2, 3
+OPENING_SIZE = 41
+# The first byte of an opening of V22. A lower one is that of V64, with a bit for each concealed side.
+CONCEALED_BALANCES, SALTED_BALANCES = 4, 5
+
+
+class ReceiptScheme(NamedTuple):
+    """How a block's rule version forms the leaves of its receipts."""
+
+    version: int
+    salt: bytes = b""
+
+    def build_opening(self, index: int) -> bytes:
+        """Return the opening of both sides of the receipt at `index`."""
+        if self.version == SALTED:
+            return (bytes([SALTED_BALANCES]) + self.salt).ljust(OPENING_SIZE, b"\0")
+        blinders = sha256(b"\x43" + self.salt + index.to_bytes(4, "little")).digest()
+        return b"\0" + blinders[:16] + b"\0\0\0\0" + blinders[16:] + b"\0\0\0\0"
 
 
 def compute_hash(tag: int, data: bytes) -> bytes:
@@ -31,17 +52,34 @@ def compute_commitment(tag: int, records: bytes, record_size: int) -> bytes:
     return seal_leaves(tag, len(records) // record_size, leaves)
 
 
-def hash_salted_leaf(salt: bytes, index: int, record: bytes) -> bytes:
-    balances_digest = compute_hash(0x0D, salt + index.to_bytes(4, "little") + record[PUBLIC_RECEIPT_SIZE:])
-    return compute_hash(0x00, record[:PUBLIC_RECEIPT_SIZE] + balances_digest)
+def hash_receipt_leaf(opening: bytes, index: int, record: bytes) -> bytes:
+    """Fail unless `opening` has zero padding, and each side of `record` that it conceals is zero.
+
+    See docs/reference/api.md.
+    """
+    form = opening[0]
+    if form == SALTED_BALANCES:
+        digest = sha256(b"\x0d" + opening[1:17] + index.to_bytes(4, "little") + record[72:]).digest()
+        unused = opening[17:]
+    elif form == CONCEALED_BALANCES:
+        digest, unused = opening[1:33], opening[33:] + record[72:]
+    else:
+        sender = opening[1:21] if form & 1 else sha256(b"\x44" + opening[1:17] + record[72:88]).digest()[:20]
+        recipient = opening[21:] if form & 2 else sha256(b"\x44" + opening[21:37] + record[88:]).digest()[:20]
+        digest = sender + recipient
+        unused = (record[72:88] if form & 1 else opening[17:21]) + (record[88:] if form & 2 else opening[37:])
+    if form > SALTED_BALANCES or unused.strip(b"\0"):
+        raise VerificationError(f"the opening of receipt {index} is malformed, or a concealed side is not zero")
+    return sha256(b"\x00" + record[:PUBLIC_RECEIPT_SIZE] + digest).digest()
 
 
-def compute_receipts_root(salt: bytes, records: bytes) -> bytes:
-    """`salt` is empty under rule version 1."""
-    if not salt:
+def compute_receipts_root(scheme: ReceiptScheme, records: bytes) -> bytes:
+    if scheme.version == GROUPED:
         return compute_commitment(RECEIPTS_TAG, records, RECEIPT.size)
-    starts = enumerate(range(0, len(records), RECEIPT.size))
-    leaves = [hash_salted_leaf(salt, index, records[start : start + RECEIPT.size]) for index, start in starts]
+    leaves = [
+        hash_receipt_leaf(scheme.build_opening(index), index, records[start : start + RECEIPT.size])
+        for index, start in enumerate(range(0, len(records), RECEIPT.size))
+    ]
     return seal_leaves(SALTED_RECEIPTS_TAG, len(leaves), leaves)
 
 
@@ -60,6 +98,29 @@ def fold_siblings(digest: bytes, position: int, width: int, siblings: Sequence[b
     return digest
 
 
+def fold_multiproof(level: dict[int, bytes], width: int, siblings: bytes) -> list[bytes]:
+    """Return the root of `width` leaves, or nothing for an empty `level`. Missing siblings give a wrong root.
+
+    `level` has the known leaves, by ascending index.
+    """
+    read_sibling = io.BytesIO(siblings).read
+    if max(level, default=-1) >= width:
+        raise VerificationError(f"a proof has leaf index {max(level)}, expected one below {width}")
+    while width > 1:
+        parents = {}
+        for index, digest in level.items():
+            if index ^ 1 >= width:
+                parents[index >> 1] = digest
+            elif not index & 1:
+                parents[index >> 1] = sha256(b"\x01" + digest + (level.get(index + 1) or read_sibling(32))).digest()
+            elif index - 1 not in level:
+                parents[index >> 1] = sha256(b"\x01" + read_sibling(32) + digest).digest()
+        level, width = parents, (width + 1) // 2
+    if read_sibling(1):
+        raise VerificationError("a proof has unused siblings")
+    return list(level.values())
+
+
 def open_proof(
     tag: int, record_size: int, index: int, record_count: int, group: bytes, siblings: Sequence[bytes]
 ) -> tuple[bytes, bytes]:
@@ -72,14 +133,14 @@ def open_proof(
 
 
 def open_receipt_proof(
-    salt: bytes, index: int, record_count: int, group: bytes, siblings: Sequence[bytes]
+    opening: bytes, index: int, record_count: int, group: bytes, siblings: Sequence[bytes]
 ) -> tuple[bytes, bytes]:
-    """Like `open_proof`. With a salt, `group` holds only the receipt at `index`."""
-    if not salt:
+    """Like `open_proof`. With an opening, `group` holds only the receipt at `index`."""
+    if not opening:
         return open_proof(RECEIPTS_TAG, RECEIPT.size, index, record_count, group, siblings)
     if index >= record_count or len(group) != RECEIPT.size:
         raise VerificationError(f"a group of {len(group)} bytes is not receipt {index} of {record_count}")
-    root = fold_siblings(hash_salted_leaf(salt, index, group), index, record_count, siblings)
+    root = fold_siblings(hash_receipt_leaf(opening, index, group), index, record_count, siblings)
     return group, seal_leaves(SALTED_RECEIPTS_TAG, record_count, [root])
 
 

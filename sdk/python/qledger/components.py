@@ -7,25 +7,21 @@ from pathlib import Path
 from .accounts import AccountReader
 from .block_scan import BlockScanner
 from .chain import VerifiedChain
-from .comparison import ResultComparator
 from .connections import HttpClient
 from .cutoff import CutoffReader
+from .evidence import EvidenceReader
 from .headers import HeaderReader
-from .lookup import PaymentIndex
+from .linking import Linker
+from .lookup import Lookup
 from .nodes import NodeSet
 from .payer import Payer
 from .reader import Reader
-from .references import ReferenceChecker
-from .releases import ReleaseFinder
 from .resolver import OutcomeResolver
 from .schema import Genesis
 from .session import Session
-from .single_payments import SinglePayer
 from .state import ChainState
-from .statement_index import StatementIndex
 from .submission import Submitter
 from .view_reader import ViewReader
-from .window import PaymentWindow
 
 
 @dataclass(frozen=True)
@@ -50,15 +46,13 @@ class Components:
         state = ChainState(self.chain, settings.state_directory, settings.timeout_s)
         http = HttpClient(settings.urls, settings.token, settings.ca_certificate)
         self.nodes = NodeSet(self.chain, settings.urls, http, settings.request_timeout_s, state.directory)
-        headers = HeaderReader(self.chain, self.nodes)
+        headers = HeaderReader(self.chain, self.nodes, Linker(self.chain, self.nodes))
         self.session = Session(headers, state, settings.timeout_s, settings.min_height, settings.trusted_header)
         self.reader = Reader(self.session)
         self.accounts = AccountReader(self.session, self.reader)
         self.cutoff = CutoffReader(self.session, self.reader, self.accounts, BlockScanner(self.reader))
-        self.index = PaymentIndex(self.session, self.reader, StatementIndex(self.accounts, self.cutoff))
-        self.references = ReferenceChecker(PaymentWindow(self.session), self.index)
-        self.submitter = Submitter(self.index)
-        self.resolver = OutcomeResolver(self.index, ResultComparator(self.session, ReleaseFinder(self.index)))
-        self.views = ViewReader(self.index, self.resolver.comparator)
-        self.payer = Payer(self.chain.chain_id, self.references, self.submitter, self.resolver)
-        self.single_payer = SinglePayer(self.payer)
+        evidence = EvidenceReader(self.session, self.reader)
+        self.submitter = Submitter(evidence)
+        self.resolver = OutcomeResolver(Lookup(self.session, self.reader, evidence))
+        self.views = ViewReader(self.resolver)
+        self.payer = Payer(self.chain.chain_id, self.submitter, self.resolver)

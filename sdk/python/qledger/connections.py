@@ -16,6 +16,7 @@ from pathlib import Path
 from urllib.parse import urlsplit
 
 from .errors import TransportError, sanitize_text
+from .proxy import find_proxy
 from .request_socket import POLL_INTERVAL_S, RequestSocket, RequestTimer
 
 # The receipts of a full block take 52 MiB.
@@ -28,6 +29,9 @@ CONNECT_TIMEOUT_S = 2.0
 MAX_CONNECTION_ATTEMPTS = 32
 MAX_IDLE_CONNECTIONS = 64
 # Below the 30 s after which a node closes an idle connection.
+ANCESTRY_HEADER = "Qledger-Ancestry"
+COPY_HEADER = "Qledger-Copy"
+MAX_ATTACHED_PROOFS = 8
 MAX_IDLE_S = 20.0
 
 
@@ -54,10 +58,13 @@ class HttpClient:
         self._headers = {"Authorization": f"Bearer {token}"} if token else {}
         self._context = ssl.create_default_context(cafile=ca_certificate)
         self._parts = {url: urlsplit(url) for url in urls}
+        self._proxies = {url: find_proxy(parts) for url, parts in self._parts.items()}
         # Each connection with the time at which it became idle, oldest first.
         self._idle: dict[str, deque[tuple[HTTPConnection, float]]] = {url: deque() for url in urls}
         self._connect_permits = {url: threading.Semaphore(MAX_CONNECTION_ATTEMPTS) for url in urls}
         # By URL. It only estimates a node's transfer rate, so a lost update is harmless.
+        # The latest ones of each node, undecoded.
+        self.attached_proofs: dict[str, tuple[str, ...]] = dict.fromkeys(urls, ())
         self.received_byte_counts = dict.fromkeys(urls, 0)
 
     def close(self) -> None:
@@ -75,10 +82,17 @@ class HttpClient:
         *,
         deadline: float = math.inf,
         call_ended: threading.Event | None = None,
+        proved_heights: str = "",
+        is_copy: bool = False,
     ) -> tuple[int, bytes]:
-        """Return the HTTP status and the response's body. `target` is the path and query below `url`."""
+        """Return the HTTP status and the response's body. `target` is the path and query below `url`.
+
+        With `proved_heights`, the response may carry a proof of ancestry, which is added to `attached_proofs` (H4).
+        """
         timer, method = RequestTimer(timeout_s, deadline, call_ended), "GET" if body is None else "POST"
         headers = self._headers if body is None else self._headers | {"Content-Type": content_type}
+        headers = headers | {ANCESTRY_HEADER: proved_heights} if proved_heights else headers
+        headers = headers | {COPY_HEADER: "1"} if is_copy else headers
         reused = self._take_idle(url)
         while True:
             connection, stream = reused or self._create_connection(url), None
@@ -102,6 +116,8 @@ class HttpClient:
                 if not (reused and isinstance(error, ConnectionError | ssl.SSLError)):
                     raise TransportError(f"{type(error).__name__}: {sanitize_text(str(error), 512)}") from error
                 reused = None
+        if (proof := response.getheader(ANCESTRY_HEADER)) and proof not in (proofs := self.attached_proofs[url]):
+            self.attached_proofs[url] = (*proofs, proof)[-MAX_ATTACHED_PROOFS:]
         if connection.sock is None:
             stream.close()
         else:
@@ -114,9 +130,13 @@ class HttpClient:
         self.received_byte_counts[url] += byte_count
 
     def _create_connection(self, url: str) -> HTTPConnection:
-        if (parts := self._parts[url]).scheme == "https":
+        if (parts := self._parts[url]).scheme != "https":
+            return HTTPConnection(parts.netloc)
+        if (proxy := self._proxies[url]) is None:
             return HTTPSConnection(parts.netloc, context=self._context)
-        return HTTPConnection(parts.netloc)
+        connection = HTTPSConnection(proxy.host, proxy.port, context=self._context)
+        connection.set_tunnel(parts.netloc, headers=proxy.headers)
+        return connection
 
     def _open_connection(self, url: str, connection: HTTPConnection, timer: RequestTimer) -> None:
         while not self._connect_permits[url].acquire(timeout=min(POLL_INTERVAL_S, timer.get_remaining_s())):

@@ -1,6 +1,5 @@
 """Verified reads at a past height: balances, holds, the supply and a member's entries."""
 
-import struct
 from collections.abc import Container, Iterable, Iterator
 from dataclasses import dataclass
 from functools import partial
@@ -11,40 +10,37 @@ from msgspec import Struct
 from .accounts import AccountReader
 from .arguments import check_integer
 from .block_scan import BlockScanner
-from .commitments import compute_hash, compute_state_root
 from .errors import ApiError, VerificationError
 from .hedging import DOWNLOAD, READ, RequestKind
-from .reader import Reader
-from .records import Account, Receipt, StatementEntry
-from .schema import U63, U64, HeightView, Hex32, encode_integer
+from .reader import Reader, open_banking_record
+from .records import (
+    BANKING_RECORD,
+    HOLD,
+    SUPPLY_RECORD_TYPE,
+    Account,
+    Receipt,
+    StatementEntry,
+    iterate_entries,
+    list_parties,
+)
+from .schema import U64, HeightView, decode_json
 from .session import Session
-from .state_pages import AUXILIARY_TAG, PAGE_SEGMENTS, SEGMENT_RECORDS, Segment, Table, decode_page
+from .state_pages import (
+    PAGE_SEGMENTS,
+    SEGMENT_RECORDS,
+    AssetList,
+    CertifiedAssetList,
+    CertifiedSupply,
+    Segment,
+    SupplyView,
+    Table,
+    decode_page,
+)
 from .transport import Node
-
-HOLD = struct.Struct("<II16sQ16x")
 
 
 class BalanceView(Struct):
     entry_count: U64
-
-
-class SupplyView(Struct):
-    height: U63
-    supply: str
-    accounts_root: Hex32
-    window_root: Hex32
-    payments_root: Hex32
-    holds_root: Hex32
-    payments_after: U63
-
-    def compute_root(self) -> bytes:
-        if not self.supply.isdecimal() or len(self.supply) > 20:
-            raise VerificationError("supply is not an amount")
-        auxiliary = bytes.fromhex(self.window_root + self.payments_root + self.holds_root)
-        auxiliary += encode_integer(int(self.supply), 8) + encode_integer(self.payments_after, 8)
-        return compute_state_root(
-            self.height, bytes.fromhex(self.accounts_root), compute_hash(AUXILIARY_TAG, auxiliary)
-        )
 
 
 class Balance(NamedTuple):
@@ -69,12 +65,6 @@ class MemberSnapshot:
     height: int
     balances: dict[int, Balance]
     holds: list[OpenHold]
-
-
-def list_parties(receipt: Receipt) -> list[int]:
-    """Return the accounts for which `receipt` is an entry."""
-    recipient = None if receipt.kind in ("hold", "void", "release") else receipt.recipient
-    return [] if receipt.reason else [party for party in (receipt.sender, recipient) if party is not None]
 
 
 def revert_entry(account: int, receipt: Receipt) -> Balance:
@@ -133,9 +123,9 @@ class CutoffReader:
             return balance
         # The last entry before a retained height may be pruned. The later blocks prove the balance too (K30).
         after_height = self._scanner.skip_blocks(account, height, current.height)
-        for receipt in self._iterate_receipts(after_height, current.height, frozenset([account])):
-            if account in list_parties(receipt):
-                return revert_entry(account, receipt)
+        for party, entry in iterate_entries(self._iterate_receipts(after_height, current.height, frozenset([account]))):
+            if party == account:
+                return revert_entry(account, entry.receipt)
         return Balance(current.balance, current.entry_count)
 
     def _fetch_balance(self, current: Account, height: int, node: Node) -> Balance:
@@ -151,20 +141,55 @@ class CutoffReader:
                 return revert_entry(current.id, receipt)
         return Balance(current.balance, current.entry_count)
 
-    def get_supply(self, height: int) -> int:
-        """Return the sum of all balances and holds at `height`. Download the receipts of every later block."""
+    def get_supply(self, height: int, asset: int = 0) -> int:
+        """Return the sum of an asset's balances and holds at `height`. Download the receipts of every later block."""
         self._wait_for_height(height)
+        proved_height, supply = self._read_supply(asset, height)
+        receipts = self._iterate_receipts(height, proved_height, frozenset())
+        return supply - sum(receipt.supply_change for receipt in receipts if receipt.asset == asset)
 
-        def fetch_supply(node: Node) -> SupplyView:
-            view = node.fetch_json("supply", {"min_height": height}, SupplyView)
-            node.replace_min_height(height).check_min_height(view.height)
-            if view.compute_root() != self._session.headers.fetch_header(node, view.height).state_root:
-                raise VerificationError(f"the supply does not match the state_root of height {view.height}")
-            return view
+    def get_latest_supply(self, asset: int = 0) -> tuple[int, int]:
+        """Return a height from the latest on, and the asset's supply at it. A member's token can read it."""
+        header = self._session.read_highest(self._session.headers.fetch_latest_header, lambda header: header.height)
+        return self._read_supply(asset, header.height)
 
-        view = self._session.run_call(READ, fetch_supply)
-        receipts, signs = self._iterate_receipts(height, view.height, frozenset()), {"fund": 1, "defund": -1}
-        return int(view.supply) - sum(signs.get(receipt.kind, 0) * receipt.amount for receipt in receipts)
+    def _read_supply(self, asset: int, height: int) -> tuple[int, int]:
+        if check_integer("asset", asset, 8) != 0:
+            self._session.read_highest(self._session.headers.fetch_latest_header, lambda header: header.height)
+            if asset >= len(self._session.chain.get_rules().assets):
+                raise ValueError(f"asset {asset} does not exist")
+        proved = self._session.run_call(READ, partial(self._fetch_supply, asset, height))
+        return proved or self._scan_supply_record(asset, height)
+
+    def _fetch_supply(self, asset: int, min_height: int, node: Node) -> tuple[int, int] | None:
+        """Return a height and the supply at it, or None if the node shows no supply record, which has no proof."""
+        data = node.fetch_bytes("assets" if asset else "supply", {"min_height": min_height})
+        certified = decode_json(data, CertifiedAssetList).state if asset else decode_json(data, CertifiedSupply)
+        if certified.certificate is not None:
+            facts = self._reader.verify_state(
+                node.replace_min_height(min_height), certified.certificate, certified.height
+            )
+            supply = facts.find_supply(asset)
+            return None if supply is None else (certified.height, supply)
+        if asset == 0:
+            state, slots = decode_json(data, SupplyView), []
+        else:
+            answer = decode_json(data, AssetList)
+            state, slots = answer.state, [view.record for view in answer.assets[asset : asset + 1] if view.record]
+        node.replace_min_height(min_height).check_min_height(state.height)
+        if state.compute_root() != self._session.headers.fetch_header(node, state.height).state_root:
+            raise VerificationError(f"the supply does not match the state_root of height {state.height}")
+        if asset == 0:
+            return state.height, int(state.supply)
+        return (state.height, open_banking_record(state, slots[0], SUPPLY_RECORD_TYPE, asset)[0]) if slots else None
+
+    def _scan_supply_record(self, asset: int, height: int) -> tuple[int, int]:
+        """A supply record keeps its slot forever, so without one the supply at `height` is 0."""
+        for segment in self._iterate_segments("holds", height, None):
+            for subject, supply, _, _, record_type in BANKING_RECORD.iter_unpack(segment.records):
+                if (subject, record_type) == (asset, SUPPLY_RECORD_TYPE):
+                    return segment.height, supply
+        return height, 0
 
     def get_member_snapshot(self, member: int, height: int, *, account_count: int | None = None) -> MemberSnapshot:
         """Return all of a member's balances and open holds after the block at `height`.
@@ -186,6 +211,7 @@ class CutoffReader:
         for segment in self._iterate_segments("holds", height, None):
             last_height = max(last_height, segment.height)
             for sender, recipient, reference, amount in HOLD.iter_unpack(segment.records):
+                # A free slot and every record have amount 0 (V34, V54).
                 if amount and sender in balances:
                     holds[sender, reference] = OpenHold(sender, reference, recipient, amount)
         holds |= revert_receipts(
@@ -205,11 +231,11 @@ class CutoffReader:
         """Yield each account and entry after `opening`, through `last_height` or without end. None is omitted."""
         accounts = set(opening.balances)
         for _, block in self._reader.iterate_blocks(opening.height + 1, last_height):
-            for receipt in block.iterate_member_receipts(accounts):
-                if (added := find_added_account(opening.member, receipt)) is not None:
+            for account, entry in iterate_entries(block.iterate_member_receipts(accounts)):
+                if (added := find_added_account(opening.member, entry.receipt)) is not None:
                     accounts.add(added)
-                for account in filter(accounts.__contains__, list_parties(receipt)):
-                    yield account, StatementEntry.from_receipt(account, receipt)
+                if account in accounts:
+                    yield account, entry
 
     def _build_waiting_kind(self) -> RequestKind:
         return RequestKind.from_block_interval(self._session.nodes.block_interval_s)
@@ -250,8 +276,11 @@ def revert_receipts(
     holds: dict[tuple[int, bytes], OpenHold | None] = {}
     for receipt in receipts:
         for account in list_parties(receipt):
-            if account in balances and account not in reverted_accounts:
-                balances[account] = revert_entry(account, receipt)
+            # In a net group, an account's first entry need not be in its first receipt (V60).
+            if account in balances and (account not in reverted_accounts or receipt.is_net_leg()):
+                earlier = revert_entry(account, receipt)
+                if account not in reverted_accounts or earlier.entry_count < balances[account].entry_count:
+                    balances[account] = earlier
                 reverted_accounts.add(account)
         if (added := find_added_account(member, receipt)) is not None:
             balances.pop(added, None)

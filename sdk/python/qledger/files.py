@@ -3,14 +3,8 @@
 import os
 import sys
 import tempfile
-from collections.abc import Callable, Iterator, Mapping
-from contextlib import contextmanager, suppress
+from collections.abc import Callable, Mapping
 from pathlib import Path
-
-if sys.platform == "win32":
-    import msvcrt
-else:
-    import fcntl
 
 
 def sync_directory(directory: Path) -> None:
@@ -71,7 +65,11 @@ def replace_files_if(directory: Path, files: Mapping[str, bytes], is_unchanged: 
         if not is_unchanged():
             return False
         for other_path in set(pending_directory.iterdir()).difference(paths.values()):
-            other_path.unlink(missing_ok=True)
+            try:
+                other_path.unlink(missing_ok=True)
+            except PermissionError:
+                # Windows does not delete a file that another writer has open.
+                return False
         if not is_unchanged():
             return False
         for index, (name, path) in enumerate(paths.items()):
@@ -86,24 +84,3 @@ def replace_files_if(directory: Path, files: Mapping[str, bytes], is_unchanged: 
     finally:
         for path in paths.values():
             path.unlink(missing_ok=True)
-
-
-@contextmanager
-def try_shared_lock(path: Path) -> Iterator[bool]:
-    """Yield whether the lock was acquired. Windows has only exclusive locks."""
-    with path.open("a+b") as file:
-        is_locked = False
-        if sys.platform == "win32":
-            with suppress(PermissionError):
-                msvcrt.locking(file.fileno(), msvcrt.LK_NBLCK, 1)
-                is_locked = True
-        else:
-            with suppress(BlockingIOError):
-                fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
-                is_locked = True
-        try:
-            yield is_locked
-        finally:
-            # Closing does not suffice: a child that was forked meanwhile shares the descriptor and its lock.
-            if sys.platform != "win32":
-                fcntl.flock(file, fcntl.LOCK_UN)

@@ -5,19 +5,18 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
 
-from .chain import MAX_REQUIRED_LINK_LENGTH, VerifiedChain, VerifiedHeader, check_same_block
-from .errors import NODE_ERRORS, ApiError, VerificationError, WrongChainError
-from .hedging import MAX_FANOUT, READ, Call
+from .chain import VerifiedChain, VerifiedHeader
+from .errors import NODE_ERRORS, ApiError, UnlinkedError, VerificationError, WrongChainError
 from .latency import HEDGE_MARGIN_S
+from .linking import Linker
 from .locks import KeyedLocks
 from .nodes import STALL_TIMEOUT_S, NodeSet
+from .restarts import check_restarts
 from .schema import BlockView, CertifiedHeader, NodeStatus, TransitionPage
 from .transport import Node
 
 # The headers of a hash chain that are requested at once.
 LINK_WINDOW_SIZE = 32
-# How many listed nodes must serve an older header of retired keys.
-WITNESS_COUNT = 2
 
 
 def fetch_certified(node: Node, height: int) -> CertifiedHeader:
@@ -32,20 +31,27 @@ def fetch_certified(node: Node, height: int) -> CertifiedHeader:
 class HeaderReader:
     chain: VerifiedChain
     nodes: NodeSet
+    linker: Linker
     # By URL and height, so that a slow node delays no request to another.
     _fetch_locks: KeyedLocks = field(default_factory=KeyedLocks)
 
     def fetch_latest_header(self, node: Node) -> VerifiedHeader:
+        return self.fetch_latest_block(node)[0]
+
+    def fetch_latest_block(self, node: Node) -> tuple[VerifiedHeader, CertifiedHeader | None]:
+        """The certified header is None at the genesis."""
         try:
-            block, header = node.fetch_json("blocks/latest", {}, BlockView), self.chain.genesis_header
+            block = node.fetch_json("blocks/latest", {}, BlockView)
         except ApiError as error:
             if error.code == "height_not_reached":
                 self._check_chain_id(node)
+                # After a restart, the chain may be below this client's head.
+                check_restarts(self.chain, node)
             raise
-        if block.header and block.certificate:
-            header = self.verify_header(node, CertifiedHeader(block.header, block.certificate))
+        certified = CertifiedHeader(block.header, block.certificate) if block.header and block.certificate else None
+        header = self.verify_header(node, certified) if certified else self.chain.genesis_header
         node.check_min_height(header.height)
-        return header
+        return header, certified
 
     def fetch_header(self, node: Node, height: int) -> VerifiedHeader:
         if header := self.chain.get_header(height):
@@ -60,15 +66,15 @@ class HeaderReader:
         return self._confirm_certified(node, certified)
 
     def verify_trusted(self, node: Node, certified: CertifiedHeader) -> None:
-        """Verify the block that a trusted header names, or its child. The trusted hash replaces the witnesses of K5.
+        """Verify the block that a trusted header names, or its child. One before the accumulator needs no hash chain.
 
-        It does not commit to the block's result, so a header that needs witnesses is not cached.
+        It is then not cached, because the trusted hash does not commit to its result.
         """
         if self.chain.insert_matching(certified):
             return
         self._verify_and_explain(node, certified)
-        if self.chain.get_first_trusted_height() - certified.header.height <= MAX_REQUIRED_LINK_LENGTH:
-            self._confirm_certified(node, certified)
+        with suppress(UnlinkedError):
+            self._link_header(node, certified)
 
     def _verify_and_explain(self, node: Node, certified: CertifiedHeader) -> None:
         try:
@@ -78,26 +84,29 @@ class HeaderReader:
             raise
 
     def _confirm_certified(self, node: Node, certified: CertifiedHeader) -> VerifiedHeader:
-        """Cache a verified header, with the further proof that retired keys need (K5)."""
-        height, trusted_height = certified.header.height, self.chain.get_first_trusted_height()
-        if trusted_height - height > MAX_REQUIRED_LINK_LENGTH:
-            if (count := self._count_witnesses(certified)) >= min(WITNESS_COUNT, len(self.nodes.urls)):
-                return self.chain.insert_certified(certified, has_witnesses=True)
-            if trusted_height - height > self.chain.get_max_link_length():
-                raise VerificationError(
-                    f"{count} node serves block {height} of replaced keys, expected {WITNESS_COUNT}"
-                )
-        self._fetch_hash_chain(node, height, trusted_height)
-        return self.chain.insert_certified(certified)
+        """Cache a verified header, once a proof or a hash chain links it to the head."""
+        try:
+            return self._link_header(node, certified)
+        except UnlinkedError:
+            height, linkable_height = certified.header.height, self.chain.get_first_linkable_height()
+            if linkable_height - height > self.chain.get_max_link_length():
+                raise
+        self._fetch_hash_chain(node, height, linkable_height)
+        return self._link_header(node, certified)
+
+    def _link_header(self, node: Node, certified: CertifiedHeader) -> VerifiedHeader:
+        return self.linker.run_with_proofs(node, partial(self.chain.insert_certified, certified))
 
     def _verify_certificate(self, node: Node, certified: CertifiedHeader) -> None:
+        if certified.header.incarnation > self.chain.get_latest_membership().get_incarnation():
+            check_restarts(self.chain, node)
         epoch, known_epoch = certified.header.membership_epoch, self.chain.get_latest_epoch()
         self._fetch_transitions(node, known_epoch, epoch)
         self.chain.verify_header(certified.header, certified.certificate)
         # The transition records the end of the epoch, so that its membership certifies no later height.
         if self.chain.is_epoch_end(certified.header):
             self._fetch_transitions(node, max(known_epoch, epoch), epoch + 1)
-            check_same_block(self.chain.get_transition(epoch).certified, certified)
+            self.chain.check_epoch_end(certified)
 
     def _fetch_transitions(self, node: Node, epoch: int, last_epoch: int) -> None:
         while epoch < last_epoch:
@@ -105,8 +114,9 @@ class HeaderReader:
             epochs = [transition.certified.header.membership_epoch for transition in transitions]
             if not epochs or epochs != list(range(epoch, epoch + len(epochs))):
                 raise VerificationError(f"no transition follows membership epoch {epoch}")
-            for transition in transitions:
-                self.chain.append_transition(transition)
+            heights = [transition.certified.header.height for transition in transitions]
+            for index, transition in enumerate(transitions):
+                self.linker.run_with_proofs(node, partial(self.chain.append_transition, transition), heights[index:])
             epoch += len(transitions)
 
     def _check_chain_id(self, node: Node) -> None:
@@ -154,19 +164,6 @@ class HeaderReader:
     def _insert_link(self, node: Node, certified: CertifiedHeader, trusted_height: int) -> None:
         if certified.header.height == trusted_height:
             self._verify_certificate(node, certified)
-            self.chain.insert_certified(certified)
+            self._link_header(node, certified)
         elif not self.chain.insert_matching(certified):
             raise VerificationError(f"block {certified.header.height} is no ancestor of block {trusted_height}")
-
-    def _count_witnesses(self, certified: CertifiedHeader) -> int:
-        """Count the listed nodes that serve `certified`. Fail if one serves another valid certificate."""
-        height = certified.header.height
-
-        def ask_witness(witness: Node) -> None:
-            other = fetch_certified(witness, height)
-            if other.certificate.value != certified.certificate.value:
-                self._verify_certificate(witness, other)
-                check_same_block(certified, other)
-
-        call = Call(self.nodes, READ, MAX_FANOUT, self.nodes.request_timeout_s, ask_witness, awaits_overdue_nodes=True)
-        return len(call.collect_answers())

@@ -34,6 +34,10 @@ MAX_EARLY_HEDGES = 2
 MAX_INTERACTIVE_TRANSACTIONS = 500
 # The cap on a node's retry hint, and the delay after an error that is not retryable.
 MAX_RETRY_DELAY_S = 1.0
+# The longest wait of a rate-limited submission. A fixed short one would multiply an overload's uploads by over 100.
+MAX_BACKOFF_S = 4.0
+# After this time a submission may be lost, so its copies are not marked. An overload's queue is shorter.
+COPY_MARK_DURATION_S = 5.0
 # A download from a node that sends this fast is limited by the link, which a further copy would share.
 DOWNLOAD_BYTES_PER_SECOND = 128 << 10
 # How often a call checks the probes of its open nodes. An answer ends the wait at once.
@@ -95,7 +99,8 @@ class Call(Generic[T]):
         self._awaits_overdue_nodes = awaits_overdue_nodes
         self._nodes, self._kind, self._attempt, self._first_url = nodes, kind, attempt, first_url
         self._deadline = compute_step_deadline(timeout_s)
-        self._timeout_s = self._deadline - time.monotonic()
+        self._start_time = time.monotonic()
+        self._timeout_s = self._deadline - self._start_time
         # From then on a download is hedged at any rate, because a faulty node can send useless bytes.
         self._max_download_time = (time.monotonic() + self._deadline) / 2
         # The bytes that each node had sent when its copy started.
@@ -118,14 +123,19 @@ class Call(Generic[T]):
         self._ended = threading.Event()
         self._wait = AnswerWait(self._timeout_s)
         self._start_running_times: dict[str, float] = {}
+        # The running time of each node's latest request to repeat a lookup later.
+        self._rate_limit_times: dict[str, float] = {}
         # Only such a request records and clears silences, because the duration of a download depends on its size.
         self._is_read_at_several_nodes = kind == READ and self._expected_count > 1
 
-    def collect_answers(self) -> dict[str, T]:
-        """Return at least one answer, by URL. Raise an error that is not retryable only if every node gives one."""
+    def collect_answers(self, is_done: Callable[[], bool] = lambda: False) -> dict[str, T]:
+        """Return at least one answer, by URL. Raise an error that is not retryable only if every node gives one.
+
+        After an answer, `is_done` can end the wait for the others.
+        """
         self._budget.add_credit(self._kind.transaction_count or 1)
         try:
-            while not (is_complete := self._is_complete()) and self._has_time_left():
+            while not (is_complete := self._is_complete(is_done)) and self._has_time_left():
                 self._start_attempts()
                 try:
                     self._record_result(*self._results.get(timeout=self._compute_wait()))
@@ -145,8 +155,8 @@ class Call(Generic[T]):
     def _has_time_left(self) -> bool:
         return self._wait.advance_clock() < self._deadline or (bool(self._answers) and self._wait.allows_extension())
 
-    def _is_complete(self) -> bool:
-        if self._answers and self._wait.has_run_for_timeout():
+    def _is_complete(self, is_done: Callable[[], bool]) -> bool:
+        if self._answers and (is_done() or self._wait.has_run_for_timeout()):
             return True
         return len(self._answers) >= self._expected_count or self._get_remaining_wait() <= 0
 
@@ -228,7 +238,16 @@ class Call(Generic[T]):
                 self._untried_urls.remove(url)
             self._start_attempt(url)
 
+    def _is_copy(self) -> bool:
+        """Return whether a further attempt would duplicate a submission that is probably only queued (K10)."""
+        return (
+            self._kind.transaction_count > 0
+            and any(map(self._nodes.is_available, self._start_times))
+            and time.monotonic() - min(self._start_times.values()) < COPY_MARK_DURATION_S
+        )
+
     def _start_attempt(self, url: str) -> None:
+        is_copy = self._is_copy()
         self._start_times[url], self._start_running_times[url] = time.monotonic(), self._wait.running_time
         self._start_byte_counts[url] = self._nodes.http.received_byte_counts[url]
         hedge_delay_s = self._hedge_delay_s * min(2**self._hedge_count, MAX_BACKOFF_FACTOR)
@@ -237,12 +256,24 @@ class Call(Generic[T]):
             hedge_delay_s = min(hedge_delay_s, self._timeout_s / 3)
         self._hedge_time = time.monotonic() + hedge_delay_s
         self._probed_urls.add(url)
-        self._nodes.workers.start_task(partial(self._run_attempt, url))
+        self._nodes.workers.start_task(partial(self._run_attempt, url, is_copy))
 
-    def _run_attempt(self, url: str) -> None:
+    def _run_attempt(self, url: str, is_copy: bool) -> None:
         # A pause can extend a request to several nodes.
         deadline = self._deadline + (GRACE_PERIOD_S if self._expected_count > 1 else 0)
-        node = Node(self._nodes.http, url, self._nodes.request_timeout_s, deadline, self._ended)
+
+        def record_rate_limit() -> None:
+            self._rate_limit_times[url] = self._wait.running_time
+
+        node = Node(
+            self._nodes.http,
+            url,
+            self._nodes.request_timeout_s,
+            deadline,
+            self._ended,
+            on_rate_limit=record_rate_limit,
+            is_copy=is_copy,
+        )
         try:
             self._results.put((url, (self._attempt(node),)))
         except Exception as error:
@@ -277,7 +308,9 @@ class Call(Generic[T]):
         self._retry_times[url] = start_time + compute_retry_delay(result)
         if isinstance(result, ApiError) and result.code == "rate_limited":
             # One node's limit must not delay the call, and a limit that all apply must not multiply its requests.
-            self._backoff_end = time.monotonic() + (compute_retry_delay(result) if self._backoff_end > 0 else 0)
+            age_s = time.monotonic() - self._start_time if self._kind.transaction_count else 0
+            backoff_s = max(compute_retry_delay(result), min(age_s / 2, MAX_BACKOFF_S))
+            self._backoff_end = time.monotonic() + (backoff_s if self._backoff_end > 0 else 0)
         if len(self._retry_times) == len(self._nodes.urls) and all(map(is_permanent_error, self._errors.values())):
             raise result
 
@@ -333,6 +366,11 @@ class Call(Generic[T]):
         tied_urls = self._start_times if self._awaits_overdue_nodes else available_urls
         is_minority = len(self._answers) < len(self._start_times) or len(self._answers) <= len(tied_urls)
         if is_minority or not all(map(self._was_awaited, self._start_times)):
-            return FULL_WAIT_S - self._wait.get_waited_s()
+            return max(FULL_WAIT_S - self._wait.get_waited_s(), self._get_rate_limit_wait())
         waits_s = (self._kind.hedge_delay_s / (1 if url in available_urls else 4) for url in self._start_times)
         return max(waits_s, default=0) - self._wait.get_waited_s()
+
+    def _get_rate_limit_wait(self) -> float:
+        """Each rate limit restarts its node's wait. Half of the timeout bounds the delay from a faulty node (K17)."""
+        end_times = (self._rate_limit_times.get(url, -math.inf) + FULL_WAIT_S for url in self._start_times)
+        return min(max(end_times, default=-math.inf), self._timeout_s / 2) - self._wait.running_time

@@ -40,7 +40,7 @@ HALT_HEDGES_PER_SECOND = 8
 MAX_BODY_SIZE = 1 << 20
 MIN_BODY_SIZE = 1 << 10
 # These describe the request or the load, which other nodes share.
-SHARED_ERROR_CODES = ("height_not_reached", "backlog_full", "overloaded", "expired")
+SHARED_ERROR_CODES = ("height_not_reached", "backlog_full", "overloaded", "too_old")
 
 
 class HedgeBudget:

@@ -5,7 +5,7 @@ from itertools import pairwise
 
 from .errors import VerificationError
 from .keys import build_message, verify_signature
-from .schema import Certificate, Endorsement, Membership
+from .schema import ApprovedRestart, Certificate, CertifiedHeader, Endorsement, Membership, encode_incarnation
 
 
 def get_implementation(membership: Membership, endorsement: Endorsement) -> int:
@@ -73,7 +73,7 @@ def list_failed_clauses(membership: Membership, endorsements: Sequence[Endorseme
 
 
 def find_vote_defect(
-    chain_id: bytes, membership: Membership, certificate: Certificate, endorsement: Endorsement
+    chain_id: bytes, membership: Membership, certificate: Certificate, endorsement: Endorsement, incarnation: int
 ) -> str | None:
     """Return the condition of C2 that `endorsement` violates, or None."""
 
@@ -96,17 +96,51 @@ def find_vote_defect(
         operator_key = validator.entry.operator_key
         if not is_signed(operator_key, b"qledger-declaration", declaration.encode_borsh(), signed.signature):
             return "has a declaration that its operator did not sign"
-    if not is_signed(validator.entry.key, b"qledger-vote", certificate.encode_vote(endorsement), endorsement.signature):
+    payload = certificate.encode_vote(endorsement) + encode_incarnation(incarnation)
+    if not is_signed(validator.entry.key, b"qledger-vote", payload, endorsement.signature):
         return "has an invalid signature"
     return None
 
 
-def verify_certificate(chain_id: bytes, membership: Membership, certificate: Certificate) -> None:
+def verify_certificate(chain_id: bytes, membership: Membership, certificate: Certificate, incarnation: int = 0) -> None:
     subject = f"the certificate of height {certificate.height}"
     if any(left.validator >= right.validator for left, right in pairwise(certificate.endorsements)):
         raise VerificationError(f"{subject} is not in strictly ascending validator order")
     for endorsement in certificate.endorsements:
-        if defect := find_vote_defect(chain_id, membership, certificate, endorsement):
+        if defect := find_vote_defect(chain_id, membership, certificate, endorsement, incarnation):
             raise VerificationError(f"in {subject}, validator {endorsement.validator} {defect}")
     if failed_clauses := list_failed_clauses(membership, certificate.endorsements):
         raise VerificationError(f"{subject} fails {' and '.join(failed_clauses)}")
+
+
+def verify_finality(chain_id: bytes, membership: Membership, certified: CertifiedHeader) -> None:
+    """`membership` must be that of the header's epoch."""
+    header, certificate = certified.header, certified.certificate
+    subject = (certificate.phase, certificate.height, bytes.fromhex(certificate.value.block_hash))
+    if subject != ("precommit", header.height, header.compute_hash()):
+        raise VerificationError(f"the certificate is not a precommit certificate for header {header.height}")
+    # The first block of an incarnation ends its epoch, so that a verifier needs the transition with the manifest.
+    if header.incarnation != (expected := membership.get_incarnation()) and (
+        header.incarnation < expected or membership.compute_hash() == bytes.fromhex(header.next_membership_hash)
+    ):
+        raise VerificationError(f"header {header.height} has incarnation {header.incarnation}, expected {expected}")
+    verify_certificate(chain_id, membership, certificate, header.incarnation)
+
+
+def verify_restart(chain_id: bytes, membership: Membership, restart: ApprovedRestart) -> None:
+    """Check that the operators of `membership` have approved a later incarnation (F6 of spec/forks.md)."""
+    if (incarnation := restart.manifest.incarnation) <= membership.get_incarnation():
+        raise VerificationError(f"incarnation {incarnation} is superseded by {membership.get_incarnation()}")
+    message = build_message(b"qledger-restart", chain_id, restart.manifest.encode_borsh())
+    # Only the first approval of each operator counts.
+    signatures = {bytes.fromhex(item.operator_key): bytes.fromhex(item.signature) for item in restart.approvals[::-1]}
+    entries = {index: item.entry for index, item in enumerate(membership.validators) if item.entry.stake}
+    keys = {bytes.fromhex(entry.operator_key) for entry in entries.values()} & signatures.keys()
+    keys = {key for key in keys if verify_signature(key, message, signatures[key])}
+    voters = [
+        Endorsement(index, 1 << entry.implementation, None, "")
+        for index, entry in entries.items()
+        if bytes.fromhex(entry.operator_key) in keys
+    ]
+    if len(voters) < len(entries) and (failed_clauses := list_failed_clauses(membership, voters)):
+        raise VerificationError(f"the approvals of restart {incarnation} fail {' and '.join(failed_clauses)}")

@@ -1,139 +1,160 @@
-"""Derives the outcome of a payment from what became of one signing of it (K13 and K18 of spec/client.md)."""
+"""Reads what receipts omit, and completes the evidence from which outcomes follow (K18 and K19 of spec/client.md)."""
 
 from collections.abc import Sequence
-from dataclasses import dataclass
+from contextlib import suppress
+from dataclasses import dataclass, replace
+from functools import partial
+from itertools import groupby
 
-from .coalescing import OWN_THREAD, Steps
-from .comparison import ResultComparator
-from .errors import QledgerError
-from .lookup import Evidence, PaymentIndex, Results, rank_result
+from .actions import CANCEL, CANCEL_KIND, POST_KIND, VOID_KIND, EncodedAction, encode_account
+from .errors import NODE_ERRORS, ApiError, UnavailableError, VerificationError
+from .hedging import DOWNLOAD
+from .lookup import Lookup
 from .outcomes import (
     Cancelled,
-    Expired,
+    Decided,
+    Evidence,
     Outcome,
     OutcomeUnknown,
-    Refused,
     Rejected,
     Settled,
-    build_unknown,
+    decide_group,
     decide_outcome,
+    list_unproved_legs,
 )
-from .records import Receipt
-from .submission import REFUSALS, Tracker
-from .transactions import PaymentId
+from .records import HOLD_ORDER_PREFIX, KINDS, Receipt
+from .schema import ReceiptTransaction
+from .transactions import TRANSACTION_SIZE, Order, Transaction
+from .transport import Node, decode_records
 
-EXPIRY_MESSAGE = (
-    "this signing has expired, but another may settle; send the payment again with the same reference, or cancel it"
-)
-INVALID_SIGNATURE = Refused(*REFUSALS[2][1:])
+KIND_CODES = {kind: code for code, kind in KINDS.items()}
 
 
-def convert_own_receipt(receipt: Receipt) -> Outcome | None:
-    """Return the outcome of the transaction of `receipt`, or None if that receipt describes only one signing."""
-    if receipt.defers_to_reference() or (receipt.defers_to_hold() and receipt.kind != "cancel"):
+def extract_action(receipt: Receipt, order: Order | None = None) -> EncodedAction | None:
+    """Return the action of the receipt's transaction, if the receipt has every field that `order` is compared by."""
+    code = KIND_CODES[receipt.kind]
+    if receipt.kind == "transfer" and (receipt.detail or (order and order.action.has_message())):
         return None
-    return Settled(receipt) if receipt.reason is None else Rejected(receipt)
+    if receipt.kind in ("transfer", "fund", "defund", "freeze") and receipt.recipient is not None:
+        value = receipt.detail if receipt.kind == "freeze" else receipt.amount
+        return EncodedAction(code, value, encode_account("recipient", receipt.recipient))
+    return EncodedAction(code, receipt.detail, b"") if receipt.kind in ("cancel", "join_member") else None
 
 
-def get_direct_outcome(tracker: Tracker) -> Outcome | None:
-    """Return None if other bytes may have given the payment a result."""
-    if (receipt := tracker.receipt) is not None:
-        return convert_own_receipt(receipt) if receipt.id == tracker.id else None
-    if tracker.has_invalid_signature:
-        return INVALID_SIGNATURE
-    return None if tracker.is_expired or tracker.refusal else build_unknown(tracker.failure)
-
-
-def get_unused_outcome(tracker: Tracker) -> Outcome:
-    """Return the outcome that applies if the payment has no result."""
-    if (receipt := tracker.receipt) is not None:
-        action = tracker.transaction.decode_action()
-        return decide_outcome(action, receipt if receipt.id == tracker.id else None, action)
-    return Expired() if tracker.is_expired else build_unknown(tracker.failure)
+def needs_requests(order: Order, evidence: Evidence) -> bool:
+    """False if `decide_outcome` can take `evidence` as it is."""
+    lacks_action = evidence.receipt_action is None and evidence.get_result() is not None
+    return lacks_action or order.id[1].startswith(HOLD_ORDER_PREFIX)
 
 
 @dataclass(frozen=True)
 class OutcomeResolver:
-    index: PaymentIndex
-    comparator: ResultComparator
+    lookup: Lookup
 
-    def resolve_trackers(self, trackers: Sequence[Tracker]) -> Steps[list[Outcome]]:
-        if len(outcomes := list(filter(None, map(get_direct_outcome, trackers)))) == len(trackers):
-            return outcomes
-        yield OWN_THREAD
-        return self._resolve_by_lookup(trackers)
-
-    def _resolve_by_lookup(self, trackers: Sequence[Tracker]) -> list[Outcome]:
-        if expired := [tracker for tracker in trackers if tracker.is_expired and not tracker.transaction.is_unique()]:
-            self._find_version_1_receipts(expired)
-        outcomes = list(map(get_direct_outcome, trackers))
-        undecided = [tracker for tracker, outcome in zip(trackers, outcomes, strict=True) if outcome is None]
-        try:
-            found = iter(self._find_outcomes(undecided) if undecided else [])
-        except QledgerError as error:
-            found = iter([build_unknown(error)] * len(undecided))
-        decided = [outcome or next(found) for outcome in outcomes]
-        return [
-            build_unknown(EXPIRY_MESSAGE) if isinstance(outcome, Expired) and self._allows_retry(tracker) else outcome
-            for tracker, outcome in zip(trackers, decided, strict=True)
+    def decide_outcomes(self, orders: Sequence[Order], evidence_list: Sequence[Evidence]) -> list[Outcome]:
+        """A body that no node supplies makes only its own order unknown."""
+        compared = [
+            receipt
+            for order, evidence in zip(orders, evidence_list, strict=True)
+            if evidence.receipt_action is None and (receipt := evidence.get_result())
+            if not extract_action(receipt, order)
+            if KINDS.get(order.action.kind) == receipt.kind or receipt.defers_to_hold()
         ]
+        actions: dict[bytes, EncodedAction] = {}
+        # The newest block is the likeliest to be served. After one timeout, no further block is requested.
+        with suppress(UnavailableError):
+            for height, block in groupby(sorted(compared, key=lambda item: -item.height), lambda item: item.height):
+                with suppress(*NODE_ERRORS):
+                    actions |= self._read_actions(height, {receipt.id: receipt.index for receipt in block})
 
-    def _allows_retry(self, tracker: Tracker) -> bool:
-        """Whether other bytes can pay the same order (K19)."""
-        has_payment_id = tracker.transaction.is_unique() or any(tracker.transaction.payment_id[1])
-        return has_payment_id and self.index.session.chain.get_max_lifetime() is not None
+        def complete_evidence(order: Order, evidence: Evidence) -> Outcome:
+            receipt, receipt_action, release = evidence.get_result(), evidence.receipt_action, []
+            if receipt and receipt_action is None:
+                receipt_action = extract_action(receipt, order) or actions.get(receipt.id)
+            if order.id[1].startswith(HOLD_ORDER_PREFIX) and (receipt is None or receipt.defers_to_hold()):
+                action = receipt_action if receipt_action and order.action.kind == CANCEL_KIND else order.action
+                release = self.find_hold_release(order.id[0], action)
+            return decide_outcome(order, replace(evidence, receipt_action=receipt_action, release=release))
 
-    def _find_version_1_receipts(self, trackers: Sequence[Tracker]) -> None:
-        """Check reports of expiry for stored bytes that have no payment id (K19)."""
-        trackers_by_sender: dict[int, list[Tracker]] = {}
-        for tracker in trackers:
-            trackers_by_sender.setdefault(tracker.transaction.payment_id[0], []).append(tracker)
+        return list(map(complete_evidence, orders, evidence_list))
 
-        def read_statement(sender: int) -> None:
-            selected = trackers_by_sender[sender]
-            receipts = self.index.statements.find_transactions(sender, [item.transaction for item in selected])
-            for tracker in selected:
-                tracker.receipt = receipts.get(tracker.id, tracker.receipt)
+    def find_outcomes(self, orders: Sequence[Order]) -> list[Outcome | None]:
+        """None if no node proves an outcome: the order may be open."""
+        evidence_list = self.lookup.find_evidence(orders)
+        outcomes = zip(self.decide_outcomes(orders, evidence_list), evidence_list, strict=True)
+        return [item if evidence.is_final() or isinstance(item, Settled) else None for item, evidence in outcomes]
 
-        try:
-            self.index.session.nodes.workers.map_concurrently(read_statement, list(trackers_by_sender))
-        except QledgerError as error:
-            for tracker in trackers:
-                tracker.is_expired, tracker.failure = False, str(error)
-
-    def _find_outcomes(self, trackers: Sequence[Tracker]) -> list[Outcome]:
-        # Read once, because the thread of a hedged request may still write to the trackers.
-        defaults = list(map(get_unused_outcome, trackers))
-        orders = [tracker.transaction.decode_order() for tracker in trackers]
-        receipts = [item.receipt for item in trackers if item.receipt and item.receipt.is_payment_result()]
-        known = {(receipt.sender, receipt.reference): receipt for receipt in receipts}
-        errors: dict[PaymentId, str] = {}
-        # No number of nodes' reports proves that expired bytes never settled.
-        for is_expired in {isinstance(default, Expired) for default in defaults}:
-            pairs = zip(orders, defaults, strict=True)
-            selected = [order for order, default in pairs if isinstance(default, Expired) == is_expired]
-            selected = [item for item in selected if self.index.get_search_start(item, known.get(item.id)) is not None]
-            evidence = Evidence.STATEMENT if is_expired else Evidence.EVERY_NODE_OR_STATEMENT
-            report = self.index.session.run_steps(self.index.find_results(selected, evidence))
-            receipts += report.results.values()
-            errors |= report.errors
-        receipts = [receipt for receipt in receipts if (receipt.sender, receipt.reference) not in errors]
-        receipts.sort(key=rank_result, reverse=True)
-        results: Results = {(receipt.sender, receipt.reference): receipt for receipt in receipts}
-        outcomes = self.comparator.compare_results(orders, results, {})
-        return [
-            outcome
-            or (
-                default
-                if order.id not in errors or isinstance(default, OutcomeUnknown)
-                else build_unknown(errors[order.id])
-            )
-            for order, outcome, default in zip(orders, outcomes, defaults, strict=True)
-        ]
+    def find_earlier_outcome(self, transaction: Transaction) -> Outcome | None:
+        """For bytes of version 1 or 2: by id, and else by the settlement of another signing (K19)."""
+        receipt = self.lookup.find_receipt(transaction.id)
+        outcome = self.resolve_receipt(receipt) if receipt else None
+        # Bodies of version 1 without a reference are separate payments.
+        if not isinstance(outcome, Decided) and (transaction.data[0] == 2 or any(transaction.payment_id[1])):
+            if isinstance(found := self.find_outcomes([transaction.decode_order()])[0], Decided):
+                return found
+        return outcome
 
     def resolve_receipt(self, receipt: Receipt) -> Outcome:
-        """Return the outcome of the payment of which `receipt` records one signing."""
-        if not receipt.defers_to_hold() and (outcome := convert_own_receipt(receipt)):
-            return Cancelled(receipt) if receipt.kind == "cancel" else outcome
-        transaction = self.comparator.read_transactions([receipt])[receipt.id]
-        return self._find_outcomes([Tracker(receipt.id, transaction, True, True, receipt)])[0]
+        """Return the outcome of the order of which `receipt` records one signing."""
+        order, evidence = Order((receipt.sender, receipt.reference), CANCEL, receipt.created_ms or 0), Evidence(receipt)
+        if receipt.defers_to_reference():
+            evidence.other_receipt = self.lookup.find_reference(order.id)
+            # Before version 4, another signing of the same order has its result.
+            if receipt.created_ms is None:
+                order, evidence = order._replace(action=self.read_action(receipt)), Evidence(evidence.other_receipt)
+        return self.decide_outcomes([order], [evidence])[0]
+
+    def find_hold_release(self, sender: int, action: EncodedAction) -> list[Receipt]:
+        """Return the related receipts of the hold that `action` posts or voids. An empty list proves nothing."""
+        if action.kind not in (POST_KIND, VOID_KIND):
+            return []
+        return self.lookup.find_release((sender, action.target[:16]), action)
+
+    def _resolve_open_legs(self, legs: Sequence[Order], outcomes: Sequence[Outcome]) -> list[Outcome]:
+        """After a cancel, a leg without an outcome counts as cancelled if every node reports it as pending (O7)."""
+        cancel = next((outcome for outcome in outcomes if isinstance(outcome, Cancelled)), None)
+        resolved, indexes = list(outcomes), list_unproved_legs(outcomes)
+        if cancel and indexes and all(isinstance(outcomes[index], OutcomeUnknown) for index in indexes):
+            orders = [legs[index] for index in indexes]
+            with suppress(*NODE_ERRORS, UnavailableError):
+                polled = self.lookup.poll_orders(orders, cancel.receipt.height)
+                decided = self.decide_outcomes(orders, [evidence or Evidence() for evidence in polled])
+                for index, evidence, outcome in zip(indexes, polled, decided, strict=True):
+                    resolved[index] = cancel if evidence is None else outcome
+        return resolved
+
+    def complete_group(self, legs: Sequence[Order], outcomes: Sequence[Outcome]) -> list[Outcome]:
+        """Call `decide_group` with the receipts around the first executed leg."""
+        outcomes = self._resolve_open_legs(legs, outcomes)
+        executed = {index: item.receipt for index, item in enumerate(outcomes) if isinstance(item, Settled | Rejected)}
+        starts, group = [(receipt.height, receipt.index - index) for index, receipt in executed.items()], []
+        if starts == starts[:1] * len(legs):
+            group = list(executed.values())
+        else:
+            with suppress(*NODE_ERRORS, UnavailableError):
+                height, index = starts[0]
+                group = self.lookup.reader.get_receipt_range(height, range(index, index + len(legs)))
+        return decide_group(legs, outcomes, group)
+
+    def read_action(self, receipt: Receipt) -> EncodedAction:
+        return extract_action(receipt) or self._read_actions(receipt.height, {receipt.id: receipt.index})[receipt.id]
+
+    def _read_actions(self, height: int, ids: dict[bytes, int]) -> dict[bytes, EncodedAction]:
+        return self.lookup.session.run_call(DOWNLOAD, partial(self._fetch_actions, height, ids))
+
+    def _fetch_actions(self, height: int, ids: dict[bytes, int], node: Node) -> dict[bytes, EncodedAction]:
+        """An id is the hash of its body, so the block's transactions need no other proof. `ids` has their indexes."""
+        chain_id, size = self.lookup.session.chain.chain_id, TRANSACTION_SIZE
+        try:
+            _, records = decode_records(b"QLTX", chain_id, size, node.fetch_bytes(f"blocks/{height}/transactions", {}))
+        except ApiError as error:
+            if error.code != "forbidden":
+                raise
+            paths = (f"blocks/{height}/receipts/{index}" for index in ids.values())
+            answers = (node.fetch_json(path, {"transaction": "true"}, ReceiptTransaction) for path in paths)
+            records = b"".join(bytes.fromhex(answer.encoded_transaction) for answer in answers)
+        block = (Transaction(chain_id, records[start : start + size]) for start in range(0, len(records), size))
+        actions = {transaction.id: transaction.decode_action() for transaction in block if transaction.id in ids}
+        if len(actions) < len(ids):
+            raise VerificationError(f"block {height} lacks a transaction that has a receipt in it")
+        return actions

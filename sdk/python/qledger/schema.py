@@ -15,6 +15,10 @@ from .errors import VerificationError
 
 # Set in the encoded epoch of a membership that has rules.
 RULES_FLAG = 1 << 63
+# The same for a membership with a restart, and for the epoch of a header with an incarnation.
+RESTART_FLAG = 1 << 62
+ANCESTORS_FLAG = 1 << 62
+INCARNATION_FLAG = 1 << 63
 
 U8 = Annotated[int, Meta(ge=0, lt=1 << 8)]
 U16 = Annotated[int, Meta(ge=0, lt=1 << 16)]
@@ -24,6 +28,7 @@ U63 = Annotated[int, Meta(ge=0, le=(1 << 63) - 1)]
 U64 = Annotated[int, Meta(ge=0)]
 Hex16 = Annotated[str, Meta(pattern=r"\A[0-9a-fA-F]{32}\Z")]
 Hex32 = Annotated[str, Meta(pattern=r"\A[0-9a-fA-F]{64}\Z")]
+Hex41 = Annotated[str, Meta(pattern=r"\A[0-9a-fA-F]{82}\Z")]
 Hex64 = Annotated[str, Meta(pattern=r"\A[0-9a-fA-F]{128}\Z")]
 Hex = Annotated[str, Meta(pattern=r"\A(?:[0-9a-fA-F]{2})*\Z", max_length=4096)]
 Decimal = Annotated[str, Meta(pattern=r"\A[0-9]{1,20}\Z")]
@@ -131,8 +136,19 @@ class Member(Struct):
         return encode_string(self.name) + encode_optional_account(self.account) + encode_integer(self.account_quota, 4)
 
 
+class Asset(Struct):
+    """With `scale` 2, the amount 150 is 1.50."""
+
+    code: str
+    scale: U8
+    issuer: U32 | None = None
+
+    def encode_borsh(self) -> bytes:
+        return encode_string(self.code) + encode_integer(self.scale, 1) + encode_optional_account(self.issuer)
+
+
 class Rules(Struct):
-    """The chain's settings under rule version 2."""
+    """The chain's settings from rule version 2 on."""
 
     version: U16 = 2
     max_lifetime_ms: U32 = 1_024_000
@@ -140,8 +156,14 @@ class Rules(Struct):
     hold_quota: U32 = 250_000
     issuer: U32 | None = None
     members: list[Member] = []
+    assets: list[Asset] = []
+    is_perimeter_closed: bool = False
 
     def encode_borsh(self) -> bytes:
+        members = bytearray(encode_list(member.encode_borsh() for member in self.members))
+        if self.assets or self.is_perimeter_closed:
+            members[3] |= 0x80
+            members += encode_list(asset.encode_borsh() for asset in self.assets) + bytes([self.is_perimeter_closed])
         return b"".join(
             [
                 encode_integer(self.version, 2),
@@ -149,18 +171,96 @@ class Rules(Struct):
                 encode_integer(self.window_limit, 8),
                 encode_integer(self.hold_quota, 4),
                 encode_optional_account(self.issuer),
-                encode_list(member.encode_borsh() for member in self.members),
+                members,
             ]
         )
 
 
+class Result(Struct):
+    state_root: Hex32
+    receipts_root: Hex32
+    write_set_digest: Hex32
+
+    def encode_borsh(self) -> bytes:
+        return bytes.fromhex(self.state_root + self.receipts_root + self.write_set_digest)
+
+
+class Value(Struct):
+    block_hash: Hex32
+    result: Result
+
+
+class BlockId(Struct):
+    height: U63
+    value: Value
+
+    def encode_borsh(self) -> bytes:
+        return encode_integer(self.height, 8) + bytes.fromhex(self.value.block_hash) + self.value.result.encode_borsh()
+
+
+class KnownBlock(Struct):
+    leaf: Hex32
+    kept_height: U63
+
+    def encode_borsh(self) -> bytes:
+        return bytes.fromhex(self.leaf) + encode_integer(self.kept_height, 8)
+
+
+class RestartManifest(Struct):
+    incarnation: U63
+    base: BlockId
+    membership_epoch: U63
+    membership_hash: Hex32
+    discarded_heads: list[BlockId]
+    common_ancestors: list[BlockId]
+    known_blocks: list[KnownBlock]
+    record_ids: list[Hex32]
+
+    def encode_borsh(self) -> bytes:
+        return b"".join(
+            [
+                encode_integer(self.incarnation, 8),
+                self.base.encode_borsh(),
+                encode_integer(self.membership_epoch, 8),
+                bytes.fromhex(self.membership_hash),
+                encode_list(head.encode_borsh() for head in self.discarded_heads),
+                encode_list(ancestor.encode_borsh() for ancestor in self.common_ancestors),
+                encode_list(known.encode_borsh() for known in self.known_blocks),
+                encode_list(map(bytes.fromhex, self.record_ids)),
+            ]
+        )
+
+
+class Approval(Struct):
+    operator_key: Hex32
+    signature: Hex64
+
+
+class ApprovedRestart(Struct):
+    manifest: RestartManifest
+    approvals: list[Approval]
+
+    def encode_borsh(self) -> bytes:
+        approvals = (bytes.fromhex(approval.operator_key + approval.signature) for approval in self.approvals)
+        return self.manifest.encode_borsh() + encode_list(approvals)
+
+
+def encode_incarnation(incarnation: int) -> bytes:
+    """Encode what follows a header or a vote. Incarnation 0 adds nothing."""
+    return encode_integer(incarnation, 8) if incarnation else b""
+
+
 class Membership(Struct):
-    epoch: U63
+    epoch: Annotated[int, Meta(ge=0, lt=RESTART_FLAG)]
     change_count: U64
     parameters: Parameters
     implementations: list[str]
     validators: list[Validator]
     rules: Rules | None = None
+    restart: ApprovedRestart | None = None
+
+    def get_incarnation(self) -> int:
+        return self.restart.manifest.incarnation if self.restart else 0
 
     def compute_max_lifetime(self) -> int | None:
         """Return the longest lifetime of a unique body, or None under rule version 1."""
@@ -173,12 +273,15 @@ class Membership(Struct):
             0x13,
             b"".join(
                 [
-                    encode_integer(self.epoch | (RULES_FLAG if self.rules else 0), 8),
+                    encode_integer(
+                        self.epoch | (RULES_FLAG if self.rules else 0) | (RESTART_FLAG if self.restart else 0), 8
+                    ),
                     encode_integer(self.change_count, 8),
                     self.parameters.encode_borsh(),
                     encode_list(map(encode_string, self.implementations)),
                     encode_list(validator.encode_borsh() for validator in self.validators),
                     self.rules.encode_borsh() if self.rules else b"",
+                    self.restart.encode_borsh() if self.restart else b"",
                 ]
             ),
         )
@@ -226,16 +329,26 @@ def read_genesis(path: str | Path) -> Genesis:
         raise ValueError(f"{path}: {error}") from error
 
 
-class Result(Struct):
-    state_root: Hex32
-    receipts_root: Hex32
-    write_set_digest: Hex32
+class AncestorRoot(Struct):
+    """Commits to the blocks from `first_height` up to the header's parent (H2)."""
+
+    first_height: U63
+    root: Hex32
 
     def encode_borsh(self) -> bytes:
-        return bytes.fromhex(self.state_root + self.receipts_root + self.write_set_digest)
+        return encode_integer(self.first_height, 8) + bytes.fromhex(self.root)
 
 
-class Header(Struct):
+class SubtreeRoot(Struct):
+    level: U8
+    root: Hex32
+
+
+class AncestryProof(Struct):
+    subtrees: list[SubtreeRoot]
+
+
+class Header(Struct, omit_defaults=True):
     version: U16
     height: U63
     round: U32
@@ -246,24 +359,29 @@ class Header(Struct):
     membership_epoch: U63
     next_membership_hash: Hex32
     next_progress_hash: Hex32
+    incarnation: U63 = 0
+    ancestors: AncestorRoot | None = None
+
+    def encode_borsh(self) -> bytes:
+        flags = (INCARNATION_FLAG if self.incarnation else 0) | (ANCESTORS_FLAG if self.ancestors else 0)
+        return b"".join(
+            [
+                encode_integer(self.version, 2),
+                encode_integer(self.height, 8),
+                encode_integer(self.round, 4),
+                encode_integer(self.time_ms, 8),
+                bytes.fromhex(self.parent_hash),
+                self.parent_result.encode_borsh(),
+                bytes.fromhex(self.body_hash),
+                encode_integer(min(self.membership_epoch, ANCESTORS_FLAG - 1) | flags, 8),
+                bytes.fromhex(self.next_membership_hash + self.next_progress_hash),
+                encode_incarnation(self.incarnation),
+                self.ancestors.encode_borsh() if self.ancestors else b"",
+            ]
+        )
 
     def compute_hash(self) -> bytes:
-        return compute_hash(
-            0x11,
-            b"".join(
-                [
-                    encode_integer(self.version, 2),
-                    encode_integer(self.height, 8),
-                    encode_integer(self.round, 4),
-                    encode_integer(self.time_ms, 8),
-                    bytes.fromhex(self.parent_hash),
-                    self.parent_result.encode_borsh(),
-                    bytes.fromhex(self.body_hash),
-                    encode_integer(self.membership_epoch, 8),
-                    bytes.fromhex(self.next_membership_hash + self.next_progress_hash),
-                ]
-            ),
-        )
+        return compute_hash(0x11, self.encode_borsh())
 
 
 class Declaration(Struct):
@@ -285,11 +403,6 @@ class Endorsement(Struct):
     attested: U8
     declaration: SignedDeclaration | None
     signature: Hex64
-
-
-class Value(Struct):
-    block_hash: Hex32
-    result: Result
 
 
 class Certificate(Struct):
@@ -330,6 +443,20 @@ class TransitionPage(Struct):
     transitions: list[Transition]
 
 
+class RestartProof(Struct):
+    membership: Membership
+    certified: CertifiedHeader
+
+
+class RestartNotice(Struct):
+    approved: ApprovedRestart
+    proof: RestartProof | None
+
+
+class RestartView(Struct):
+    notice: RestartNotice | None
+
+
 class BlockView(Struct):
     header: Header | None
     certificate: Certificate | None
@@ -340,17 +467,31 @@ class MerkleProof(Struct):
     group: Hex
     siblings: list[Hex32]
     salt: Hex16 | None = None
+    opening: Hex41 | None = None
 
 
-class AccountProof(Struct):
-    accounts: MerkleProof
-    window_root: Hex32
-
-
-class AccountView(Struct):
+class ReturnLink(Struct):
     height: U63
-    proof: AccountProof
-    held: Decimal | None = None
+    index: U32
+
+
+class SignedPayment(Struct):
+    """The fields of a transfer or a hold that its receipt omits."""
+
+    key: Hex32
+    deadline_ms: U64 = 0
+    expires_ms: U64 = 0
+    message_hash: Hex = ""
+    returns: ReturnLink | None = None
+
+
+class ProvedReceipt(Struct):
+    proof: MerkleProof
+    transaction: SignedPayment | None = None
+
+
+class ReceiptTransaction(Struct):
+    encoded_transaction: Annotated[str, Meta(pattern=r"\A[0-9a-fA-F]{352}\Z")]
 
 
 class ReceiptPosition(Struct):

@@ -4,21 +4,22 @@ import math
 import re
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
+from contextlib import suppress
 from dataclasses import replace
-from enum import Enum, auto
 from functools import partial
 from typing import TypeVar
 
+from .ancestry import Proofs
 from .chain import VerifiedHeader, check_same_block
 from .coalescing import Scheduler
 from .deadlines import CALL_DEADLINE, compute_step_deadline, compute_step_end, run_with_deadline
-from .errors import ApiError, ConflictError, UnavailableError, WrongChainError
+from .errors import NODE_ERRORS, ApiError, ConflictError, UnavailableError, WrongChainError
 from .headers import HeaderReader, fetch_certified
 from .hedging import MAX_FANOUT, READ, Call, RequestKind
 from .nodes import STALL_TIMEOUT_S
 from .schema import CertifiedHeader
-from .state import STATE_VERSION, ChainState, UncomparedRecord
+from .state import ChainState
 from .transport import Node
 
 # Bounds how long one node can hide a membership change or a conflict from a long-running client.
@@ -41,32 +42,6 @@ def record_arrival(arrival_times: dict[str, float], attempt: Callable[[Node], T]
 
 def compute_step_timeout(call_deadline: float) -> float:
     return compute_step_end(call_deadline) - time.monotonic()
-
-
-def is_archive_outage(error: ApiError) -> bool:
-    """Only the message distinguishes this lasting cause of `overloaded` from the transient ones."""
-    return error.code == "overloaded" and "archive is unavailable" in error.message
-
-
-class BlockAnswer(Enum):
-    """A node's answer to the request for an old block. Only SERVED confirms anything."""
-
-    SERVED = auto()
-    PRUNED = auto()
-    # Its archive is unavailable.
-    UNAVAILABLE = auto()
-
-
-def fetch_old_block(node: Node, height: int) -> CertifiedHeader | BlockAnswer:
-    """Return the unverified block, or why the node lacks it."""
-    try:
-        return fetch_certified(node, height)
-    except ApiError as error:
-        if error.code == "history_unavailable":
-            return BlockAnswer.PRUNED
-        if is_archive_outage(error):
-            return BlockAnswer.UNAVAILABLE
-        raise
 
 
 def fetch_trusted_block(node: Node, height: int) -> CertifiedHeader:
@@ -94,9 +69,13 @@ class Session:
         self._trusted_header = None if trusted_header is None else parse_trusted_header(trusted_header)
         self._survey_time: float | None = None
         scheduler = Scheduler(self.nodes.workers)
-        self.run_steps, self.run_from_caller = scheduler.run_steps, scheduler.run_from_caller
+        self.run_steps, self.start_steps = scheduler.run_steps, scheduler.start_steps
         # Only its owner can release an RLock, so a call can try that wherever it was interrupted.
         self._survey_lock = threading.RLock()
+        state.repeat_with_proofs = self._repeat_with_proofs
+
+    def _repeat_with_proofs(self, step: Callable[[Proofs], None]) -> None:
+        self._collect_answers(READ, 1, partial(self.headers.linker.run_with_proofs, step=step))
 
     def get_verified_height(self) -> int:
         return max(self.chain.head.height, self._min_height)
@@ -130,10 +109,10 @@ class Session:
         self.state.save_head()
         return max(answers.values(), key=get_height)
 
-    def ask_every_node(self, attempt: Callable[[Node], T]) -> dict[str, T]:
-        answers = run_with_deadline(self._start_call(), self._collect_answers, READ, MAX_FANOUT, attempt)
+    def ask_every_node(self, kind: RequestKind, attempt: Callable[[Node], None], is_done: Callable[[], bool]) -> None:
+        """Wait until every node has answered, K4 ends the wait, or `is_done`."""
+        run_with_deadline(self._start_call(), self._collect_answers, kind, MAX_FANOUT, attempt, is_done=is_done)
         self.state.save_head()
-        return answers
 
     def _start_call(self, *, is_local: bool = False) -> float:
         """Run `prepare_call`, and return the deadline of the call that it belongs to."""
@@ -150,6 +129,7 @@ class Session:
         first_url: str | None = None,
         *,
         is_survey: bool = False,
+        is_done: Callable[[], bool] = lambda: False,
     ) -> dict[str, T]:
         min_height, timeout_s = self.get_verified_height(), min(self.timeout_s, max_timeout_s)
 
@@ -159,7 +139,7 @@ class Session:
 
         try:
             call = Call(self.nodes, kind, fanout, timeout_s, run_attempt, first_url, awaits_overdue_nodes=is_survey)
-            return call.collect_answers()
+            return call.collect_answers(is_done)
         except ApiError as error:
             # Only a proved absence may have this code.
             if error.code == "not_found":
@@ -193,20 +173,15 @@ class Session:
             except RuntimeError:
                 pass
 
-    def _survey_nodes(self, is_local: bool, deadline: float) -> None:
-        """Verify the latest header of each listed node, so that one honest node reveals every membership change."""
-        (previous_head, _), arrival_times = self.chain.get_snapshot(), dict[str, float]()
-        self.chain.uncompared_head = self.chain.uncompared_head or previous_head
-        records = {
-            height: record
-            for height, record in self.state.load_uncompared_records().items()
-            if not record.pruned_urls.issuperset(self.nodes.urls)
-        }
-        for former in filter(None, (previous_head, self.chain.uncompared_head, self.chain.surveyed_head)):
-            records.setdefault(former.header.height, UncomparedRecord(STATE_VERSION, former, set()))
+    def _survey_nodes(self, is_local: bool, deadline: float, headers: Sequence[CertifiedHeader | None] = ()) -> None:
+        """Verify the latest header of each listed node, so that one honest node reveals every membership change.
 
-        def fetch_tip(node: Node) -> VerifiedHeader:
-            return record_arrival(arrival_times, self.headers.fetch_latest_header, replace(node, is_local=is_local))
+        Also compare the verified `headers`, unless a proof has linked them to the head.
+        """
+        (previous_head, _), arrival_times = self.chain.get_snapshot(), dict[str, float]()
+
+        def fetch_tip(node: Node) -> tuple[VerifiedHeader, CertifiedHeader | None]:
+            return record_arrival(arrival_times, self.headers.fetch_latest_block, replace(node, is_local=is_local))
 
         try:
             tips = self._collect_answers(READ, MAX_FANOUT, fetch_tip, compute_step_timeout(deadline), is_survey=True)
@@ -217,171 +192,80 @@ class Session:
                 self.state.save_head()
             raise
         # A header that a later answer's transition has discarded counts as height 0.
-        heights = {url: tip.height if self.chain.get_header(tip.height) == tip else 0 for url, tip in tips.items()}
+        heights = {url: tip.height if self.chain.get_header(tip.height) == tip else 0 for url, (tip, _) in tips.items()}
         self.nodes.record_heights(heights, arrival_times)
         # A probe measures the round trip alone, without the verification of a header.
         for url in heights if len(heights) > 1 else ():
             self.nodes.start_probe(url)
-        surveyed_head = self.chain.find_certified_from(max(heights.values()))
-        self._compare_ancestors(heights, records, deadline)
-        self.chain.surveyed_head = surveyed_head
-        self.chain.committed_height, self.chain.uncompared_head = math.inf, None
+        headers = [*headers, previous_head, *(certified for _, certified in tips.values())]
+        if unlinked := [certified for certified in headers if certified and self._needs_comparison(certified)]:
 
-    def _collect_block_answers(self, attempt: Callable[[Node], T], timeout_s: float) -> dict[str, T]:
-        """Return the answers of all listed nodes, by URL."""
-        return self._collect_answers(READ, MAX_FANOUT, attempt, timeout_s, is_survey=True)
+            def compare_headers(node: Node) -> None:
+                self.nodes.workers.map_concurrently(partial(self._compare_header, node.replace_min_height(0)), unlinked)
 
-    def _compare_ancestors(
-        self, tip_heights: dict[str, int], records: dict[int, UncomparedRecord], deadline: float
-    ) -> None:
-        """Detect a fork whose tips have different heights.
+            first_url = max(heights, key=heights.__getitem__)
+            self._collect_answers(READ, 1, compare_headers, compute_step_timeout(deadline), first_url)
+        # The node that supplied the transition was too slow, so every answer may be of former keys.
+        if (epoch := self.chain.announced_epoch) > self.chain.get_latest_epoch():
+            raise UnavailableError(f"no node has linked the transition to epoch {epoch}")
+        self.chain.committed_height = math.inf
 
-        A node with the highest tip or its parent must serve the blocks at the lower heights. Those of `records` that no
-        such node serves are saved for later surveys.
-        """
-        first_url = max(tip_heights, key=tip_heights.__getitem__)
-        # The header at `parent_height` was already compared with its child.
-        first_height, parent_height = max(1, self.chain.get_first_trusted_height()), tip_heights[first_url] - 1
-        candidates = {*records, *(height for height in tip_heights.values() if height >= first_height)}
-        heights = sorted(height for height in candidates if height < parent_height)
-        if not heights:
+    def _needs_comparison(self, certified: CertifiedHeader) -> bool:
+        """Whether no proof links it to the head: a transition has discarded it, or it precedes the accumulator."""
+        head, header = self.chain.head, VerifiedHeader.from_certified(certified)
+        is_linked = head.commits_to(header.height) or header.height + 1 >= head.height
+        return not (is_linked and self.chain.contains_header(header)) and self.chain.has_valid_certificate(certified)
+
+    def _compare_header(self, node: Node, known: CertifiedHeader) -> None:
+        height = known.header.height
+        is_retired = height < self.chain.get_first_trusted_height()
+        if self.chain.head.commits_to(height):
+            # A header that retired keys have forged is merely invalid. So is a discarded one on which nothing relies.
+            is_refutable = is_retired or (self.chain.is_doubtful(known) and height > self.chain.committed_height)
+            with self.state.guard_conflicts(), suppress(*NODE_ERRORS if is_refutable else ()):
+                self.headers.verify_header(node, known)
             return
-
-        def compare_headers(node: Node) -> dict[int, BlockAnswer]:
-            node_heights = heights if tip_heights.get(node.url, 0) >= parent_height else [*heights, parent_height]
-            compare_header = partial(self._compare_header, node.replace_min_height(0), records)
-            results = self.nodes.workers.map_concurrently(compare_header, node_heights)
-            answers = dict(zip(node_heights, results, strict=True))
-            has_parent = answers.pop(parent_height, BlockAnswer.SERVED) == BlockAnswer.SERVED
-            return {height: answer for height, answer in answers.items() if has_parent or answer != BlockAnswer.SERVED}
-
-        def is_sufficient(answers: dict[int, BlockAnswer]) -> bool:
-            return all(answers.get(height) == BlockAnswer.SERVED for height in heights)
-
-        answers_by_url = self._collect_answers(READ, 1, compare_headers, compute_step_timeout(deadline), first_url)
-        if len(self.nodes.urls) > 1 and not any(map(is_sufficient, answers_by_url.values())):
-            # A slow node must leave time for the call. The record keeps its comparison due.
-            answers_by_url |= self._collect_block_answers(compare_headers, compute_step_timeout(deadline) / 2)
-        for height in records.keys() & heights:
-            answers = {url: node_answers.get(height) for url, node_answers in answers_by_url.items()}
-            if BlockAnswer.SERVED in answers.values():
-                self.state.remove_uncompared_record(height)
-            else:
-                records[height].pruned_urls.update(url for url in answers if answers[url] == BlockAnswer.PRUNED)
-                self.state.save_uncompared_record(records[height])
-
-    def _compare_header(self, node: Node, records: dict[int, UncomparedRecord], height: int) -> BlockAnswer:
-        """Compare the node's block with the cached headers, and with the former head of that height in `records`."""
-        if isinstance(certified := fetch_old_block(node, height), BlockAnswer):
-            return certified
-        # A block of retired keys is not cached, because that needs a hash chain (K5).
-        if height >= self.chain.get_first_trusted_height():
-            with self.state.guard_conflicts():
-                self.headers.verify_header(node, certified)
-        known = records[height].certified if height in records else certified
-        # A transition may have ended the epoch of a head on which no answer has relied.
-        if known.certificate.value != certified.certificate.value and self.chain.has_valid_certificate(known):
-            self.chain.verify_header(certified.header, certified.certificate)
+        # Without a proof, only a node that still has the block can contradict it (K5).
+        try:
+            certified = fetch_certified(node, height)
+        except ApiError as error:
+            if error.code in ("history_unavailable", "overloaded"):
+                return
+            raise
+        if (not is_retired or height <= self.chain.committed_height) and self.chain.has_valid_certificate(certified):
             with self.state.guard_conflicts():
                 check_same_block(known, certified)
-        return BlockAnswer.SERVED
 
     def _survey_from_trusted_header(self, height: int, block_hash: bytes, is_local: bool, deadline: float) -> None:
-        """Run the first survey, and check that the resulting head descends from the trusted header (K6)."""
-        # The trusted block can replace the head, which the survey must still compare.
-        self.chain.uncompared_head = self.chain.uncompared_head or self.chain.get_snapshot()[0]
-        if height == 0 or not self.state.has_trusted_header(height, block_hash):
-            self._fetch_trusted_header(height, block_hash, deadline)
-            self._survey_nodes(is_local, deadline)
-        else:
-            answer = self._survey_with_trusted_record(height, block_hash, is_local, deadline)
-            if answer != BlockAnswer.UNAVAILABLE or not self._has_uncompared_head(height):
-                return
+        """Run the first survey. The head descends from the trusted header once either is linked to the other (K6)."""
+        if self.state.has_trusted_header(height, block_hash):
+            return self._survey_nodes(is_local, deadline)
+        previous_head, _ = self.chain.get_snapshot()
+        self._survey_nodes(
+            is_local, deadline, [previous_head, self._fetch_trusted_header(height, block_hash, deadline)]
+        )
         if height > 0:
-            self._confirm_trusted_ancestor(height, block_hash, deadline)
+            # The record describes the stored head.
+            self.state.save_head()
+            self.state.save_trusted_header(height, block_hash)
 
-    def _has_uncompared_head(self, height: int) -> bool:
-        """A trusted record describes the nodes' branch only if every head from `height` on was compared."""
-        return max(self.state.load_uncompared_records(), default=0) >= height
+    def _fetch_trusted_header(self, height: int, block_hash: bytes, deadline: float) -> CertifiedHeader | None:
+        """Learn the memberships up to the trusted header from a node that has this block. None is the genesis."""
 
-    def _confirm_trusted_ancestor(self, height: int, block_hash: bytes, deadline: float) -> None:
-        """Require that one node serves both the trusted header and the head's parent, and record that."""
-        (head, _), parent_height = self.chain.get_snapshot(), max(self.chain.head.height - 1, height)
-
-        def compare_blocks(node: Node) -> None:
-            parent = self.nodes.workers.submit_task(partial(fetch_certified, node, parent_height))
-            check_trusted_hash(node, height, block_hash, fetch_trusted_block(node, height).header.compute_hash())
-            self.headers.verify_header(node, parent.result())
-
-        self._collect_answers(READ, 1, compare_blocks, compute_step_timeout(deadline))
-        # The record describes the stored head.
-        self.state.save_head()
-        # A concurrent process has stored a higher head, which may be of another branch.
-        if head and head.header.height + 1 < self.chain.head.height:
-            self.state.save_uncompared_record(UncomparedRecord(STATE_VERSION, head, set()))
-        self.state.save_trusted_header(height, block_hash)
-
-    def _survey_with_trusted_record(
-        self, height: int, block_hash: bytes, is_local: bool, deadline: float
-    ) -> BlockAnswer:
-        """Run the survey, and verify the trusted header again or else return why no node serves its block."""
-        contradictions: list[WrongChainError] = []
-
-        def fetch_block(node: Node) -> BlockAnswer:
-            if isinstance(certified := fetch_old_block(node, height), BlockAnswer):
-                return certified
-            try:
-                self._verify_trusted_block(node, block_hash, certified)
-            except WrongChainError as error:
-                if self.chain.has_valid_certificate(certified):
-                    contradictions.append(error)
-                raise
-            return BlockAnswer.SERVED
-
-        def fetch_with_parent(parent_height: int, node: Node) -> BlockAnswer:
-            parent = self.nodes.workers.submit_task(partial(fetch_certified, node, parent_height))
-            answer = fetch_block(node)
-            self.headers.verify_header(node, parent.result())
-            return answer
-
-        answers_by_url = self._collect_answers(READ, 1, fetch_block, compute_step_timeout(deadline))
-        if len(self.nodes.urls) == 1 or BlockAnswer.SERVED in answers_by_url.values():
-            self._survey_nodes(is_local, deadline)
-        else:
-            # Concurrently, so that a slow node is awaited once. The stored head has the memberships up to `height`.
-            collect_answers = partial(self._collect_block_answers, fetch_block, compute_step_timeout(deadline))
-            later_answers = self.nodes.workers.submit_task(collect_answers)
-            self._survey_nodes(is_local, deadline)
-            answers_by_url |= later_answers.result()
-        # A node without the head's parent may lag or be on another branch, so its block confirms nothing.
-        if BlockAnswer.SERVED in answers_by_url.values() and self._has_uncompared_head(height):
-            attempt = partial(fetch_with_parent, max(self.chain.head.height - 1, height))
-            answers_by_url = self._collect_answers(READ, 1, attempt, compute_step_timeout(deadline))
-            if BlockAnswer.SERVED not in answers_by_url.values():
-                answers_by_url = self._collect_block_answers(attempt, compute_step_timeout(deadline) / 2)
-        if BlockAnswer.SERVED in (answers := list(answers_by_url.values())):
-            return BlockAnswer.SERVED
-        if contradictions:
-            raise contradictions[0]
-        # By majority, so that one node's answer neither waives the condition of an outage nor imposes it.
-        return max(BlockAnswer.PRUNED, BlockAnswer.UNAVAILABLE, key=answers.count)
-
-    def _fetch_trusted_header(self, height: int, block_hash: bytes, deadline: float) -> None:
-        """Learn the memberships up to the trusted header from a node that has this block."""
-
-        def fetch_block(node: Node) -> None:
+        def fetch_block(node: Node) -> CertifiedHeader | None:
             if height == 0:
-                return check_trusted_hash(node, height, block_hash, self.chain.chain_id)
-            self._verify_trusted_block(node, block_hash, fetch_trusted_block(node, height))
+                check_trusted_hash(node, height, block_hash, self.chain.chain_id)
+                return None
+            self._verify_trusted_block(node, block_hash, certified := fetch_trusted_block(node, height))
+            return certified
 
-        self._collect_answers(READ, 1, fetch_block, compute_step_timeout(deadline))
+        (certified,) = self._collect_answers(READ, 1, fetch_block, compute_step_timeout(deadline)).values()
         self.chain.committed_height = max(self.chain.committed_height, height)
+        return certified
 
     def _verify_trusted_block(self, node: Node, block_hash: bytes, certified: CertifiedHeader) -> None:
         height = certified.header.height
         check_trusted_hash(node, height, block_hash, certified.header.compute_hash())
-        if height < self.chain.get_first_trusted_height() and self.state.has_trusted_header(height, block_hash):
-            return
         self.headers.verify_trusted(node, certified)
         # The hash of an epoch's last block commits neither to its voters nor to its result. Its child does.
         if self.chain.is_epoch_end(certified.header):

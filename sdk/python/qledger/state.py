@@ -1,20 +1,22 @@
 """Shares a verified chain with other processes, in the format of the Rust client (K1 and K2 of spec/client.md)."""
 
+import math
 import os
 import random
-import re
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
+from functools import partial
 from pathlib import Path
 
 import msgspec
 
+from .ancestry import Proofs
 from .chain import VerifiedChain
 from .deadlines import compute_step_deadline
-from .errors import ConflictError, StateError, VerificationError
-from .files import create_directory, replace_file, replace_files_if, sync_directory, try_shared_lock
+from .errors import ConflictError, DiscardedError, StateError, UnprovedError, VerificationError
+from .files import create_directory, replace_file, replace_files_if, sync_directory
 from .schema import U63, CertifiedHeader, Hex32, Transition, Value, decode_json
 
 STATE_VERSION = 1
@@ -23,38 +25,32 @@ MAX_SUMMARY_SIZE = 1024
 CONFLICT_SCAN_INTERVAL_S = 1.0
 MAX_WRITE_RETRY_DELAY_S = 0.01
 MAX_WRITE_BACKOFF_S = 10.0
-# Bounds the requests of a survey. The highest records are kept.
-MAX_UNCOMPARED_RECORDS = 16
 
 
 class Versioned(msgspec.Struct):
     version: int
 
 
-class HeadSummary(Versioned):
+class HeadSummary(Versioned, omit_defaults=True):
     """The first line of the head file. It shows whether the file has changed, without parsing a certificate."""
 
     height: U63
     block_hash: Hex32
     transition_count: U63
+    # Random, and kept for as long as the file exists. Absent if an earlier release created it.
+    lineage: Hex32 | None = None
 
 
 class SavedConflict(Versioned):
     certified_headers: tuple[CertifiedHeader, CertifiedHeader]
 
 
-class TrustedRecord(Versioned):
+class TrustedRecord(Versioned, omit_defaults=True):
     """Shows that a trusted header was verified in the history whose last transition up to it has this value (K6)."""
 
     transition: Value | None
-
-
-class UncomparedRecord(Versioned):
-    """A former head that no node has shown to be an ancestor of the later ones (K3)."""
-
-    certified: CertifiedHeader
-    # The nodes that have answered `history_unavailable` for its height.
-    pruned_urls: set[str]
+    # That of the head file, whose later heads all descend from the trusted header.
+    lineage: Hex32 | None = None
 
 
 NO_HEAD = HeadSummary(STATE_VERSION, 0, "", 0)
@@ -76,7 +72,14 @@ def get_default_directory() -> Path:
 
 
 class ChainState:
-    def __init__(self, chain: VerifiedChain, root_directory: str | Path | None, timeout_s: float) -> None:
+    def __init__(
+        self,
+        chain: VerifiedChain,
+        root_directory: str | Path | None,
+        timeout_s: float,
+        *,
+        ignores_conflicts: bool = False,
+    ) -> None:
         self._timeout_s = timeout_s
         self.directory = Path(root_directory or get_default_directory()).absolute() / chain.chain_id.hex()
         self._chain, self._head_path = chain, self.directory / "head.jsonl"
@@ -88,7 +91,9 @@ class ChainState:
         self._conflict: ConflictError | None = None
         # Held while `_conflict` is saved. If another thread raised it earlier, the process could exit during the write.
         self._conflict_lock = threading.RLock()
-        self._next_scan_time = time.monotonic()
+        self._next_scan_time = math.inf if ignores_conflicts else time.monotonic()
+        # Repeats a step with proofs from any node. The session sets it, and a new chain needs none.
+        self.repeat_with_proofs: Callable[[Callable[[Proofs], None]], object] = lambda step: step(())
         with self._convert_errors():
             create_directory(self.directory)
         self.load_head()
@@ -112,8 +117,6 @@ class ChainState:
                     with suppress(OSError):
                         replace_file(path, msgspec.json.encode(document))
                         error.path = path
-                        # Any record may be of the branch that the operators abandon (K7).
-                        self._remove_records(self._list_record_names())
             raise
 
     @contextmanager
@@ -125,11 +128,21 @@ class ChainState:
             raise StateError(
                 f"cannot use the client state in {self.directory}: {error}; check XDG_STATE_HOME"
             ) from error
+        except UnprovedError:
+            raise
         except VerificationError as error:
             raise StateError(f"the client state in {self.directory} is damaged: {error}") from error
 
     def load_head(self) -> None:
         """Adopt what other processes have verified. Without a change it costs one short read."""
+        self._run_step(self._load_head)
+
+    def _run_step(self, step: Callable[[Proofs], None]) -> None:
+        with suppress(UnprovedError):
+            return step(())
+        self.repeat_with_proofs(step)
+
+    def _load_head(self, proofs: Proofs) -> None:
         with self._convert_errors():
             if (now := time.monotonic()) >= self._next_scan_time:
                 self._load_conflict()
@@ -137,7 +150,7 @@ class ChainState:
             # This process's own head needs no import, and so no wait for the sync that may be in progress.
             if self._read_summary() not in (self._stored, self._exported):
                 with self._lock:
-                    self._import_files()
+                    self._import_files(proofs)
 
     def save_head(self, height: int | None = None) -> None:
         """Make the head durable, unless the stored one has reached `height`, by default that of the head.
@@ -145,20 +158,20 @@ class ChainState:
         It writes once for each new head, however many calls rely on it.
         """
         height = self._chain.head.height if height is None else height
-        if height <= self._stored.height and self._conflict is None:
-            return
-        deadline, lock_path = compute_step_deadline(self._timeout_s), self.directory / "lock"
+        if height > self._stored.height or self._conflict is not None:
+            self._run_step(partial(self._save_head, height))
+
+    def _save_head(self, height: int, proofs: Proofs) -> None:
+        deadline = compute_step_deadline(self._timeout_s)
         while True:
             with self._convert_errors(), self._lock:
                 if height <= self._stored.height:
                     return
-                # Only earlier releases take the exclusive lock, and they write without `replace_files_if`.
-                with try_shared_lock(lock_path) as is_locked:
-                    self._import_files()
-                    if height <= self._stored.height or (is_locked and self._export_files()):
-                        return
+                self._import_files(proofs)
+                if height <= self._stored.height or self._export_files():
+                    return
             if time.monotonic() >= deadline:
-                raise StateError(f"cannot save the head within {self._timeout_s} s: another process holds {lock_path}")
+                raise StateError(f"cannot save the head within {self._timeout_s} s: other writers keep intervening")
             time.sleep(random.uniform(0, MAX_WRITE_RETRY_DELAY_S))
 
     def has_trusted_header(self, height: int, block_hash: bytes) -> bool:
@@ -174,59 +187,23 @@ class ChainState:
             with self._convert_errors():
                 replace_file(self._get_trusted_path(height, block_hash), data)
 
-    def load_uncompared_records(self) -> dict[int, UncomparedRecord]:
-        """Return the former heads whose comparison is still due, by height (K3)."""
-        records: dict[int, UncomparedRecord] = {}
-        with self._convert_errors():
-            names = self._list_record_names()
-            # Removing the head file abandons its history (K7).
-            if self._read_summary() == NO_HEAD:
-                self._remove_records(names)
-            matches = (re.fullmatch(r"uncompared-([0-9]+)\.json", name) for name in names)
-            for height in sorted((int(match[1]) for match in matches if match), reverse=True):
-                if len(records) == MAX_UNCOMPARED_RECORDS:
-                    self.remove_uncompared_record(height)
-                elif record := self._read_uncompared_record(height):
-                    records[height] = record
-        return records
-
-    def save_uncompared_record(self, record: UncomparedRecord) -> None:
-        with self._convert_errors():
-            replace_file(self._get_uncompared_path(record.certified.header.height), msgspec.json.encode(record))
-
-    def remove_uncompared_record(self, height: int) -> None:
-        """Ignore errors, because a remaining record only repeats its comparison."""
-        with suppress(OSError):
-            self._get_uncompared_path(height).unlink()
-
-    def _list_record_names(self) -> list[str]:
-        return [name for name in os.listdir(self.directory) if name.startswith(("trusted-", "uncompared-"))]
-
-    def _remove_records(self, names: list[str]) -> None:
-        for name in names:
-            (self.directory / name).unlink(missing_ok=True)
-
-    def _read_uncompared_record(self, height: int) -> UncomparedRecord | None:
-        """Return None if the record is missing or malformed."""
-        with suppress(FileNotFoundError, VerificationError):
-            return decode_json(self._get_uncompared_path(height).read_bytes(), UncomparedRecord)
-        return None
-
-    def _get_uncompared_path(self, height: int) -> Path:
-        return self.directory / f"uncompared-{height}.json"
-
     def _get_trusted_path(self, height: int, block_hash: bytes) -> Path:
         return self.directory / f"trusted-{height}-{block_hash.hex()}.json"
 
     def _build_trusted_record(self, height: int) -> TrustedRecord:
         ends = (transition.certified for transition in reversed(self._chain.get_snapshot()[1]))
         return TrustedRecord(
-            STATE_VERSION, next((end.certificate.value for end in ends if end.header.height <= height), None)
+            STATE_VERSION,
+            next((end.certificate.value for end in ends if end.header.height <= height), None),
+            self._stored.lineage,
         )
 
     def _load_conflict(self) -> None:
         for path in self.directory.glob("conflict-*.json"):
-            error = ConflictError(*decode_json(path.read_bytes(), SavedConflict).certified_headers)
+            first, second = decode_json(path.read_bytes(), SavedConflict).certified_headers
+            error = (DiscardedError if first.header.incarnation < second.header.incarnation else ConflictError)(
+                first, second
+            )
             error.path, self._conflict = path, error
             raise error
 
@@ -246,7 +223,7 @@ class ChainState:
             raise StateError(f"{self._head_path} has version {version}, expected {STATE_VERSION}")
         return decode_json(line, HeadSummary)
 
-    def _import_files(self) -> None:
+    def _import_files(self, proofs: Proofs) -> None:
         summary = self._read_summary()
         if summary not in (self._stored, NO_HEAD):
             # Another process may have replaced the file since, so both lines come from one read.
@@ -254,36 +231,33 @@ class ChainState:
             summary = self._decode_summary(line)
             # The writer may have been killed between its rename and its directory sync.
             sync_directory(self.directory)
-            for epoch in range(self._stored.transition_count + 1, summary.transition_count + 1):
-                data = (self.directory / f"transition-{epoch}.json").read_bytes()
-                self._chain.append_verified_transition(decode_json(data, Transition))
+            epochs = range(self._stored.transition_count + 1, summary.transition_count + 1)
+            paths = (self.directory / f"transition-{epoch}.json" for epoch in epochs)
+            transitions = [decode_json(path.read_bytes(), Transition) for path in paths]
             head = decode_json(head_data, CertifiedHeader)
-            header = self._chain.verify_header(head.header, head.certificate)
-            if (header.height, header.block_hash) != (summary.height, bytes.fromhex(summary.block_hash)):
+            if (head.header.height, head.header.compute_hash()) != (summary.height, bytes.fromhex(summary.block_hash)):
                 raise VerificationError("the summary line does not describe the header")
-            if header.height >= self._chain.get_first_trusted_height():
-                self._chain.insert_certified(head)
-            self._chain.committed_height = max(self._chain.committed_height, header.height)
+            # Every writer of a lineage has proved that its head descends from the stored one.
+            is_descendant = summary.lineage == self._stored.lineage and summary.height >= self._stored.height
+            self._chain.import_head(transitions, head, self._stored.height if is_descendant else 0, proofs)
         self._stored = summary
 
     def _export_files(self) -> bool:
         """Return False if another process wrote concurrently."""
-        head, transitions = self._chain.get_snapshot()
+        head, transitions = self._chain.export_head()
         if head is None or head.header.height <= self._stored.height:
             return True
         backoff = self._backoff if self._backoff.stored == self._stored else WriteBackoff(self._stored)
         if (start_time := time.monotonic()) < backoff.end_time:
             return False
-        # The survey that compares it is still running or has failed, and this process may exit before the next one.
-        former = self._chain.uncompared_head
-        is_skipped = former and former.header.height + 1 < head.header.height
-        if former and is_skipped and not self._read_uncompared_record(former.header.height):
-            self.save_uncompared_record(UncomparedRecord(STATE_VERSION, former, set()))
         files = {
             f"transition-{transition.membership.epoch}.json": msgspec.json.encode(transition)
             for transition in transitions[self._stored.transition_count :]
         }
-        summary = HeadSummary(STATE_VERSION, head.header.height, head.header.compute_hash().hex(), len(transitions))
+        lineage = os.urandom(32).hex() if self._stored == NO_HEAD else self._stored.lineage
+        summary = HeadSummary(
+            STATE_VERSION, head.header.height, head.header.compute_hash().hex(), len(transitions), lineage
+        )
         self._exported = summary
         # The head file is the commit record, so the transitions that it counts are written first.
         files[self._head_path.name] = msgspec.json.Encoder().encode_lines([summary, head])

@@ -1,21 +1,25 @@
 """Requests to the API of one node."""
 
-import ipaddress
 import re
 import struct
 import threading
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, replace
 from typing import Self, TypeVar
 from urllib.parse import quote, urlencode, urlsplit
 
+from .commitments import GROUPED, ReceiptScheme
 from .connections import HttpClient
 from .errors import ApiError, QledgerError, TransportError, VerificationError, sanitize_text
+from .proxy import is_loopback
 from .schema import ErrorResponse, decode_json
 
 SALT_SIZE = 16
 LIST_HEADER = struct.Struct("<4sH2xQQ32s")
+BINARY_TYPE = "application/octet-stream"
+# Socket buffers hide an upload's progress, so a request's timeout allows for its body at this rate.
+MIN_UPLOAD_BYTES_PER_SECOND = 32 << 10
 DEFAULT_PORTS = {"http": 80, "https": 443}
 PROXY_ERROR_CODES = {413: "body_too_large", 429: "rate_limited"}
 
@@ -27,15 +31,15 @@ def encode_records(magic: bytes, chain_id: bytes, height: int, records: Sequence
     return LIST_HEADER.pack(magic, 1, len(records), height, chain_id) + b"".join(records)
 
 
-def decode_records(magic: bytes, chain_id: bytes, record_size: int, data: bytes) -> tuple[bytes, bytes]:
-    """Return a binary list's salt, which is empty except for receipts under rule version 2, and its records."""
-    version = 2 if data.startswith(b"QLRC\x02") else 1
-    start = LIST_HEADER.size + (SALT_SIZE if version == 2 else 0)
+def decode_records(magic: bytes, chain_id: bytes, record_size: int, data: bytes) -> tuple[ReceiptScheme, bytes]:
+    """Return a binary list's scheme, which matters only for receipts, and its records."""
+    version = data[4] if data.startswith((b"QLRC\x02", b"QLRC\x03")) else GROUPED
+    start = LIST_HEADER.size + (0 if version == GROUPED else SALT_SIZE)
     record_count, remainder = divmod(len(data) - start, record_size)
     header = LIST_HEADER.pack(magic, version, max(0, record_count), int.from_bytes(data[16:24], "little"), chain_id)
     if record_count < 0 or remainder or not data.startswith(header):
         raise VerificationError(f"the response is not a {magic.decode()} list for chain {chain_id.hex()}")
-    return data[LIST_HEADER.size : start], data[start:]
+    return ReceiptScheme(version, data[LIST_HEADER.size : start]), data[start:]
 
 
 def parse_api_error(http_status: int, body: bytes) -> QledgerError:
@@ -63,9 +67,15 @@ class Node:
     min_height: int = 0
     # Whether `min_height` is sent even if it is 0, which exempts a read from the barrier.
     is_local: bool = False
+    # The highest `min_height` so far, which is usually the head. Answers then carry a proof for it (H4).
+    known_height: int | None = None
+    # Called each time that the node asks for a lookup to be repeated later.
+    on_rate_limit: Callable[[], None] = lambda: None
+    # Marks submissions as hedged copies, which an overloaded node refuses (K10).
+    is_copy: bool = False
 
     def replace_min_height(self, min_height: int) -> Self:
-        return replace(self, min_height=min_height)
+        return replace(self, min_height=min_height, known_height=max(min_height, self.known_height or 0))
 
     def check_min_height(self, height: int) -> None:
         if height < self.min_height:
@@ -77,9 +87,7 @@ class Node:
         if time.monotonic() >= self.deadline:
             raise TransportError("the timeout has passed")
 
-    def fetch_bytes(
-        self, path: str, query: Query, body: bytes | None = None, content_type: str = "application/octet-stream"
-    ) -> bytes:
+    def fetch_bytes(self, path: str, query: Query, body: bytes | None = None, content_type: str = BINARY_TYPE) -> bytes:
         self.check_call_is_open()
         query = {"min_height": self.min_height, **query} if self.min_height or self.is_local else query
         target = f"/v1/{path}?{urlencode(query)}".removesuffix("?")
@@ -88,9 +96,11 @@ class Node:
             target,
             body,
             content_type,
-            self.request_timeout_s,
+            self.request_timeout_s + len(body or b"") // MIN_UPLOAD_BYTES_PER_SECOND,
             deadline=self.deadline,
             call_ended=self.call_ended,
+            is_copy=self.is_copy and body is not None,
+            proved_heights="" if self.known_height is None else f"{query.get('min_height', 0)},{self.known_height}",
         )
         if http_status != 200:
             raise parse_api_error(http_status, data)
@@ -100,22 +110,16 @@ class Node:
     def fetch_json(self, path: str, query: Query, schema: type[T]) -> T:
         return decode_json(self.fetch_bytes(path, query), schema)
 
-    def post_json(self, path: str, body: bytes, schema: type[T]) -> T:
+    def post_lookup(self, path: str, query: Query, body: bytes, content_type: str = BINARY_TYPE) -> bytes:
         """Wait out a rate limit, so that the earlier requests of a split lookup are not repeated."""
         while True:
             try:
-                return decode_json(self.fetch_bytes(path, {}, body, "application/json"), schema)
+                return self.fetch_bytes(path, query, body, content_type)
             except ApiError as error:
                 if error.code not in ("rate_limited", "overloaded"):
                     raise
+                self.on_rate_limit()
                 time.sleep(min(max(error.retry_after_s, 0.25), 1))
-
-
-def is_loopback(host: str) -> bool:
-    try:
-        return ipaddress.ip_address(host).is_loopback
-    except ValueError:
-        return host == "localhost"
 
 
 def normalize_url(text: str, has_token: bool) -> str:

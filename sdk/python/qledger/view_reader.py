@@ -2,18 +2,16 @@
 
 from dataclasses import dataclass
 
-from .comparison import ResultComparator
 from .errors import ApiError
-from .lookup import PaymentIndex
 from .outcomes import Decided, Mismatch
 from .records import Receipt
+from .resolver import OutcomeResolver
 from .views import PaymentView, add_duplicate, build_view, has_related_receipts
 
 
 @dataclass(frozen=True)
 class ViewReader:
-    index: PaymentIndex
-    comparator: ResultComparator
+    resolver: OutcomeResolver
 
     def get_view(self, receipt: Receipt) -> PaymentView:
         try:
@@ -26,27 +24,28 @@ class ViewReader:
             return build_view(receipt, None)
 
     def _get_order_view(self, signing: Receipt) -> PaymentView:
-        # The signer's `unused_through` may be wrong, and so lie above the result.
-        order = self.comparator.read_transactions([signing])[signing.id].decode_order()._replace(unused_through=0)
-        results = self.index.session.run_steps(self.index.find_results([order])).results
-        [outcome] = self.comparator.compare_results([order], results, {signing.id: order.action})
-        if not isinstance(outcome, Decided):
+        outcome = self.resolver.resolve_receipt(signing)
+        if not isinstance(outcome, Decided) or (result := outcome.receipt).defers_to_reference():
             return build_view(signing, None)
-        if (result := outcome.receipt).defers_to_hold():
-            view = build_view(result, self.comparator.releases.find_for_action(signing.sender, order.action))
+        if result.defers_to_hold():
+            view = build_view(
+                result, self.resolver.find_hold_release(result.sender, self.resolver.read_action(signing))
+            )
         else:
             view = self.get_view(result)
         is_retry = not isinstance(outcome, Mismatch) and result.kind == signing.kind
         return view if result.id == signing.id else add_duplicate(view, signing, is_retry)
 
-    def _get_adjacent(self, receipt: Receipt, offset: int) -> Receipt:
-        return self.index.reader.get_block_receipts(receipt.height).get_receipt(receipt.index + offset)
-
-    def _fetch_related(self, result: Receipt) -> list[Receipt]:
+    def _fetch_related(self, result: Receipt) -> list[Receipt] | None:
+        if result.kind == "hold":
+            return self.resolver.lookup.find_hold_state(result)
         if result.kind == "leg":
-            leg_index, leg_count = self.comparator.read_transactions([result])[result.id].decode_leg_position()
-            block, first_index = self.index.reader.get_block_receipts(result.height), result.index - leg_index
-            return [block.get_receipt(index) for index in range(first_index, first_index + leg_count)]
-        if result.kind != "hold":
-            return [self._get_adjacent(result, 1 if result.kind == "release" else -1)]
-        return self.comparator.releases.find_for_hold(result)
+            # A member that only receives a leg may not read the others.
+            if result.sender_balance is None and result.recipient_balance is not None:
+                return None
+            leg_index, leg_count = self.resolver.read_action(result).decode_leg_position()
+            offsets = range(-leg_index, leg_count - leg_index)
+        else:
+            offsets = range(1, 2) if result.kind == "release" else range(-1, 0)
+        indexes = range(result.index + offsets.start, result.index + offsets.stop)
+        return self.resolver.lookup.reader.get_receipt_range(result.height, indexes)

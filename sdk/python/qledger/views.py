@@ -69,6 +69,7 @@ class PaymentView:
     released_height: int | None = None
     legs: tuple[LegView, ...] = ()
     duplicate: DuplicateView | None = None
+    asset: int = 0
 
 
 def has_related_receipts(receipt: Receipt) -> bool:
@@ -83,7 +84,9 @@ def has_related_receipts(receipt: Receipt) -> bool:
 def get_parties(receipt: Receipt) -> tuple[int | None, int | None, int | None]:
     """Return `payer`, `payee` and `account` (W3)."""
     match receipt.kind:
-        case "fund":
+        case "set_credit" if receipt.detail:
+            return receipt.recipient, None, None
+        case "fund" | "set_credit":
             return None, receipt.recipient, None
         case "defund":
             return receipt.recipient, None, None
@@ -91,7 +94,7 @@ def get_parties(receipt: Receipt) -> tuple[int | None, int | None, int | None]:
             return None, None, receipt.recipient
         case "rotate_key" | "join_member":
             return None, None, receipt.sender
-        case "cancel":
+        case "cancel" | "record_batch":
             return None, None, None
     return receipt.sender, receipt.recipient, None
 
@@ -113,7 +116,7 @@ def build_view(result: Receipt, related: Sequence[Receipt] | None) -> PaymentVie
         view = add_hold(view, result, related or [])
     else:
         view = replace(view, paid=view.amount)
-    return replace(view, summary=build_summary(view, result))
+    return replace(view, summary=build_summary(view, result), asset=result.asset)
 
 
 def add_duplicate(view: PaymentView, duplicate: Receipt, is_retry: bool) -> PaymentView:
@@ -201,6 +204,14 @@ def build_settled_summary(view: PaymentView, result: Receipt) -> str:
             return f"{payment} in {len(view.legs)} {'leg' if len(view.legs) == 1 else 'legs'} of a group."
         case "open_account":
             return f"{payment}, which it opened."
+        case "record_batch":
+            return "A batch was recorded: nothing was paid."
+        case "transfer" if result.detail:
+            return f"{payment}, as a return."
+        case "set_credit" if result.detail:
+            return f"Credit limit set: {view.amount} taken back from {format_account(view.payer)}."
+        case "set_credit":
+            return f"Credit limit set: {view.amount} granted to {format_account(view.payee)}."
         case "fund":
             return f"{view.amount} issued to {format_account(view.payee)}."
         case "defund":

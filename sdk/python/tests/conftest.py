@@ -9,8 +9,11 @@ from proxy_node import ProxyFactory, ProxyNode
 
 
 @pytest.fixture
-def network() -> Iterator[Network]:
+def network(request: pytest.FixtureRequest) -> Iterator[Network]:
+    """An indirect parameter selects the version of the receipts' scheme."""
     network = Network()
+    if hasattr(request, "param"):
+        network.chain.scheme = network.chain.scheme._replace(version=request.param)
     yield network
     for client in network.clients:
         client.close()

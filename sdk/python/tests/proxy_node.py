@@ -1,13 +1,16 @@
 """A loopback proxy in front of a devnet's node. It records requests, and can lie, stall, fail or limit their size."""
 
-import json
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from dataclasses import dataclass, field
 from typing import Any
 
 import httpx
 from mock_network import HttpResponse, MockNode, Request
+
+from qledger.connections import ANCESTRY_HEADER
+from qledger.proofs import RESULT
+from qledger.transport import LIST_HEADER
 
 # Otherwise each httpx.Client loads the CA certificates again.
 TLS_CONTEXT = httpx.create_ssl_context(trust_env=False)
@@ -16,9 +19,8 @@ TLS_CONTEXT = httpx.create_ssl_context(trust_env=False)
 @dataclass
 class ProxyNode:
     upstream_url: str
-    # Removes every receipt from the responses to payment lookups.
-    denies_results: bool = False
-    known_from: int | None = None
+    # Replaces every binary result by this state, without proofs, and removes every receipt and slot from lookups.
+    false_state: int | None = None
     lookup_delay_s: float = 0
     # Paths that contain this text get HTTP status 502.
     failing_path: str | None = None
@@ -28,7 +30,11 @@ class ProxyNode:
     # Called before each request is forwarded. It may return a response of its own.
     on_request: Callable[[Request], HttpResponse | None] = lambda _: None
     # Replaces each item in the responses to payment lookups.
-    edit_status: Callable[[Any], Any] | None = None
+    edit_status: Callable[[Any], Any] = lambda status: status
+    # The indexes of the binary results that become `pending`.
+    hidden_indexes: Container[int] = ()
+    # Without it, the client must request each proof of ancestry separately (K3).
+    forwards_attached_proofs: bool = False
     server: MockNode = field(init=False)
 
     def __post_init__(self) -> None:
@@ -43,7 +49,7 @@ class ProxyNode:
         self._http.close()
 
     def _handle_request(self, request: Request) -> object:
-        is_lookup = request.path == "payments/lookup"
+        is_lookup = request.path.endswith("/lookup")
         if replacement := self.on_request(request):
             return replacement
         if self.failing_path is not None and self.failing_path in request.path:
@@ -53,7 +59,9 @@ class ProxyNode:
         if is_lookup and time.monotonic() < self.rate_limited_until:
             return HttpResponse(429, b'{"error": {"code": "rate_limited", "message": "", "retry_after_ms": 500}}')
         time.sleep(self.lookup_delay_s if is_lookup else 0)
-        headers = {"Content-Type": "application/json" if is_lookup else "application/octet-stream"}
+        headers = {"Content-Type": "application/json" if request.body.startswith(b"[") else "application/octet-stream"}
+        if self.forwards_attached_proofs and request.proved_heights:
+            headers[ANCESTRY_HEADER] = request.proved_heights
         method = "POST" if request.body else "GET"
         try:
             response = self._http.request(
@@ -62,17 +70,23 @@ class ProxyNode:
         # httpx raises RuntimeError once the proxy is closed.
         except (httpx.HTTPError, RuntimeError):
             return HttpResponse(502, b"")
-        if is_lookup and response.is_success and self.edit_status:
-            return {"payments": list(map(self.edit_status, response.json()["payments"]))}
-        if not (is_lookup and response.is_success and self.denies_results):
-            return HttpResponse(response.status_code, response.content)
-        statuses = json.loads(response.content)["payments"]
-        return {
-            "payments": [
-                item | {"receipt": None, "release": None, "known_from": self.known_from or item["known_from"]}
-                for item in statuses
-            ]
-        }
+        attached_proof = response.headers.get(ANCESTRY_HEADER)
+        if response.content.startswith(b"QLRS"):
+            return HttpResponse(200, self._edit_results(response.content), attached_proof)
+        if request.path == "payments/lookup" and response.is_success:
+            denial = {} if self.false_state is None else {"receipt": None, "release": None}
+            return {"payments": [self.edit_status(status | denial) for status in response.json()["payments"]]}
+        if request.path == "slots/lookup" and response.is_success and self.false_state is not None:
+            return response.json() | {"slots": [None] * len(response.json()["slots"])}
+        return HttpResponse(response.status_code, response.content, attached_proof)
+
+    def _edit_results(self, content: bytes) -> bytes:
+        result_count, data = int(LIST_HEADER.unpack_from(content)[2]), bytearray(content)
+        if self.false_state is not None:
+            return content[: LIST_HEADER.size] + RESULT.pack(self.false_state, 0, 0, 0) * result_count
+        for index in filter(self.hidden_indexes.__contains__, range(result_count)):
+            RESULT.pack_into(data, LIST_HEADER.size + index * RESULT.size, 0, 0, 0, 0)
+        return bytes(data)
 
 
 ProxyFactory = Callable[..., ProxyNode]

@@ -1,4 +1,4 @@
-"""The commands and the SDK report an order as unpaid only with a proof (K17 to K19 of spec/client.md)."""
+"""The commands and the SDK report an order as unpaid only with a proof (O7 of spec/payments.md)."""
 
 import json
 import os
@@ -9,18 +9,17 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext, suppress
 from dataclasses import dataclass, replace
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 from itertools import compress, count, product
 from pathlib import Path
 from typing import Any
 from uuid import UUID, uuid4
 
-import httpx
 import pytest
 from mock_network import HttpResponse, Request
 from proxy_node import ProxyFactory, ProxyNode
 
-from devnet_process import find_program, pause_nodes, run_devnet, wait_until
+from devnet_process import find_program, pause_nodes, run_command, run_devnet, wait_until
 from qledger import (
     Client,
     Group,
@@ -37,8 +36,11 @@ from qledger import (
     Settled,
     Transaction,
     Transfer,
+    generate_reference,
 )
+from qledger.arguments import UNIX_EPOCH
 from qledger.devnet import Devnet
+from qledger.proofs import PENDING
 from qledger.transactions import TRANSACTION_SIZE
 
 SUBMISSION_PATH = "transactions/batch"
@@ -72,6 +74,7 @@ class Order:
         directory.mkdir(exist_ok=True)
         self.key.write_file(directory / "sender.key")
         (directory / "legs.csv").write_text(f"from,to,amount\n{self.sender},1,2\n{self.sender},2,3\n")
+        (directory / "rows.csv").write_text(f"id,from,to,amount\na,{self.sender},1,2\nb,{self.sender},2,3\n")
         return directory
 
     def start_command(self, command_line: str, directory: Path, *proxies: ProxyNode) -> subprocess.Popen[bytes]:
@@ -88,10 +91,12 @@ class Order:
 
 
 def create_order(devnet: Devnet, balance: int = 100) -> Order:
-    return Order(devnet, *devnet.open_funded_account(balance), uuid4(), datetime.now(UTC).isoformat())
+    created_at = datetime.now(UTC).isoformat()
+    return Order(devnet, *devnet.open_funded_account(balance), generate_reference(created_at), created_at)
 
 
 def remove_creation_time(command_line: str) -> str:
+    """The order then has the equal time of its UUIDv7."""
     return command_line.replace("--created-at={created_at}", "")
 
 
@@ -101,64 +106,42 @@ def devnet(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Devnet]:
         yield devnet
 
 
-def assert_undated_retry_is_not_sent(order: Order, directory: Path, *proxies: ProxyNode) -> None:
-    """The requests are checked, because an entry node's own lookup would mask a wrong decision of the client."""
-    status = order.run_command(f"{remove_creation_time(TRANSFER)} --timeout=3", order.write_files(directory), *proxies)
-    with order.create_client(*proxies, timeout_s=3) as client:
-        outcome = client.send_payment(order.key, Payment(order.sender, order.reference, Transfer(1, 5)))
-    assert (status, type(outcome)) == (3, OutcomeUnknown)
-    assert not any(SUBMISSION_PATH in proxy.list_paths() for proxy in proxies)
-
-
-def test_bug_113_denial_of_another_reference_is_not_accepted(
-    devnet: Devnet, create_proxy: ProxyFactory, tmp_path: Path
+@pytest.mark.parametrize("balance", [100, 1], ids=["bug 113: settled", "bug 114: rejected"])
+def test_hidden_result_is_unknown_and_is_not_paid_again(
+    devnet: Devnet, create_proxy: ProxyFactory, tmp_path: Path, balance: int
 ) -> None:
-    order = create_order(devnet)
+    order = create_order(devnet, balance)
     with devnet.create_client() as client:
-        assert isinstance(client.send_payment(order.key, order.build_payment()), Settled)
-    proxy = create_proxy(devnet.urls[0], edit_status=lambda status: status | {"reference": "1" * 32, "receipt": None})
-    assert_undated_retry_is_not_sent(order, tmp_path, proxy)
+        outcome = client.send_payment(order.key, order.build_payment())
+        assert isinstance(outcome, Settled if balance == 100 else Rejected)
+        run_command(devnet, "transfer", "--from=3", f"--to={order.sender}", "--amount=100")
+        expected_balance = client.get_account(order.sender).balance
+        proxies = create_proxy(devnet.urls[0], false_state=PENDING), create_proxy(devnet.urls[1], failing_path="")
+        assert order.run_command(f"{TRANSFER} --timeout=3", order.write_files(tmp_path), *proxies) == 3
+        with order.create_client(*proxies, timeout_s=3) as misled_client:
+            assert isinstance(misled_client.send_payment(order.key, order.build_payment()), OutcomeUnknown)
+        assert client.send_payment(order.key, order.build_payment()) == outcome
+        assert client.get_account(order.sender).balance == expected_balance
 
 
-def test_bug_114_hidden_rejection_is_not_signed_again(
-    devnet: Devnet, create_proxy: ProxyFactory, tmp_path: Path
-) -> None:
-    order = create_order(devnet, balance=1)
-    with devnet.create_client() as client:
-        assert isinstance(client.send_payment(order.key, order.build_payment()), Rejected)
-    proxies = create_proxy(devnet.urls[0], denies_results=True), create_proxy(devnet.urls[1], failing_path="")
-    assert_undated_retry_is_not_sent(order, tmp_path, *proxies)
+@pytest.mark.bug(113)
+def test_answer_for_another_reference_is_not_accepted(devnet: Devnet, create_proxy: ProxyFactory) -> None:
+    proxy = create_proxy(devnet.urls[0], edit_status=lambda status: status | {"reference": "1" * 32})
+    with create_order(devnet).create_client(proxy, timeout_s=3) as client:
+        with pytest.raises(QledgerError, match="differ from the request's"):
+            client.find_payment(0, uuid4())
 
 
-def test_denial_of_a_slow_node_is_awaited(devnet: Devnet, create_proxy: ProxyFactory, tmp_path: Path) -> None:
-    order = create_order(devnet)
-    proxies = create_proxy(devnet.urls[0]), create_proxy(devnet.urls[1]), create_proxy(devnet.urls[2], lookup_delay_s=1)
-    assert order.run_command(remove_creation_time(TRANSFER), order.write_files(tmp_path), *proxies) == 0
-    with order.create_client(*proxies) as client:
-        assert isinstance(client.send_payment(order.key, Payment(order.sender, uuid4(), Transfer(1, 5))), Settled)
-
-
-def test_bug_102_no_client_waives_incomplete_history(
-    devnet: Devnet, create_proxy: ProxyFactory, tmp_path: Path
-) -> None:
-    order, proxy = create_order(devnet), create_proxy(devnet.urls[0])
-    assert order.run_command(TRANSFER, order.write_files(tmp_path), proxy) == 0
-    with order.create_client(proxy) as client:
-        assert isinstance(client.send_payment(order.key, order.build_payment()), Settled)
-    queries = [request.query for request in proxy.server.requests if request.path == SUBMISSION_PATH]
-    assert len(queries) >= 2 and not any("allow_incomplete_history" in query for query in queries)
-
-
+@pytest.mark.bug(201)
 @pytest.mark.parametrize(
     "command_line", [GROUP_SEND, "group prepare legs.csv --total=5 --reference={reference} --output=g"]
 )
-def test_bug_201_missing_input_file_leaves_the_outcome_unknown(
-    devnet: Devnet, tmp_path: Path, command_line: str
-) -> None:
+def test_missing_input_file_leaves_the_outcome_unknown(devnet: Devnet, tmp_path: Path, command_line: str) -> None:
     assert create_order(devnet).run_command(command_line, tmp_path) == 3
 
 
-def test_bug_202_wrong_key_decides_no_order(devnet: Devnet, create_proxy: ProxyFactory, tmp_path: Path) -> None:
+@pytest.mark.bug(202)
+def test_wrong_key_decides_no_order(devnet: Devnet, create_proxy: ProxyFactory, tmp_path: Path) -> None:
     order, new_key, transactions = create_order(devnet), SecretKey.generate_key(), list[Transaction]()
     with devnet.create_client() as client:
 
@@ -171,36 +154,30 @@ def test_bug_202_wrong_key_decides_no_order(devnet: Devnet, create_proxy: ProxyF
         proxy = create_proxy(devnet.urls[0], on_request=rotate_key_in_the_same_block)
         assert order.run_command(TRANSFER, order.write_files(tmp_path), proxy) == 3
         [signing] = transactions
-        view = client.get_transaction_view(signing.id)
-        assert (view.state, view.reason) == ("unknown", "wrong_key")
         assert isinstance(client.submit_transaction(signing), OutcomeUnknown)
         assert order.run_command(f"receipt {signing.id.hex()}", tmp_path) == 3
 
         assert isinstance(settled := client.send_payment(new_key, order.build_payment()), Settled)
-        assert client.wait_for_outcome(signing.id) == settled and client.get_transaction_view(signing.id).paid == 5
-        assert order.run_command(f"receipt {signing.id.hex()}", tmp_path) == 0
-        url = f"{devnet.urls[0]}/v1/transactions/{signing.id.hex()}"
-        assert httpx.get(url, trust_env=False, timeout=60).json()["view"]["paid"] == "5"
+        assert client.submit_transaction(signing) == settled
+        assert order.run_command(TRANSFER, tmp_path) == 0
 
 
-def test_bug_203_lookup_that_misses_one_leg_returns_the_whole_group(
+@pytest.mark.bug(203)
+def test_answer_that_misses_one_leg_returns_the_whole_group(
     devnet: Devnet, create_proxy: ProxyFactory, tmp_path: Path
 ) -> None:
     order = create_order(devnet)
     with devnet.create_client() as client:
         outcomes = client.send_group(order.key, order.build_group())
     assert [type(outcome) for outcome in outcomes] == [Settled] * 2
-
-    def omit_first_leg(status: Any) -> Any:
-        return status | {"receipt": None} if status["reference"] == order.reference.hex else status
-
-    proxy = create_proxy(devnet.urls[0], edit_status=omit_first_leg)
-    assert order.run_command(remove_creation_time(GROUP_SEND), order.write_files(tmp_path), proxy) == 0
-    with order.create_client(proxy) as client:
+    proxies = create_proxy(devnet.urls[0], hidden_indexes=[0]), create_proxy(devnet.urls[1])
+    assert order.run_command(remove_creation_time(GROUP_SEND), order.write_files(tmp_path), *proxies) == 0
+    with order.create_client(*proxies) as client:
         assert client.send_group(order.key, Group(order.reference, order.build_group().legs)) == outcomes
 
 
-def test_bug_204_second_signing_of_a_post_has_the_outcome_of_its_hold(
+@pytest.mark.bug(204)
+def test_second_signing_of_a_post_has_the_outcome_of_its_hold(
     devnet: Devnet, create_proxy: ProxyFactory, tmp_path: Path
 ) -> None:
     (order := create_order(devnet)).create_hold()
@@ -217,43 +194,45 @@ def test_bug_204_second_signing_of_a_post_has_the_outcome_of_its_hold(
         assert client.cancel_transaction(order.key, second) == settled
         assert client.get_transaction_view(second.id).paid == 5
     assert order.run_command(f"transfer --resend={stored_path}", tmp_path) == 0
-    signing = f"--from={order.sender} --reference={json.loads(stored_path.read_bytes())['reference']}"
+    stored = json.loads(stored_path.read_bytes())
+    created_at = (UNIX_EPOCH + timedelta(milliseconds=stored["created_ms"])).isoformat()
+    signing = f"--from={order.sender} --reference={stored['reference']} --created-at={created_at}"
     assert order.run_command(f"payment {signing}", tmp_path) == 0
     assert order.run_command(f"cancel {signing} --key=sender.key", tmp_path) == 1
 
-    lying, dead = (
+    lying, dead, honest = (
         create_proxy(devnet.urls[0], edit_status=lambda status: status | {"release": None}),
         create_proxy(devnet.urls[1], failing_path=""),
+        create_proxy(devnet.urls[2]),
     )
-    assert order.run_command(HOLD_POST, tmp_path, lying, dead) == 0
-    assert order.run_command(HOLD_POST, tmp_path, lying) == 3
-    with order.create_client(lying, dead) as client:
+    assert order.run_command(HOLD_POST, tmp_path, lying, dead, honest) == 0
+    assert order.run_command(HOLD_POST, tmp_path, lying, dead) == 3
+    with order.create_client(lying, dead, honest) as client:
         assert client.submit_transaction(second) == settled
-    with order.create_client(lying) as client:
+    with order.create_client(lying, dead) as client:
         assert isinstance(client.submit_transaction(second), OutcomeUnknown)
 
 
-def test_bug_824_group_sign_does_not_ignore_the_creation_time(devnet: Devnet, tmp_path: Path) -> None:
+@pytest.mark.bug(824)
+def test_group_sign_does_not_ignore_the_creation_time(devnet: Devnet, tmp_path: Path) -> None:
     order = create_order(devnet)
     assert order.run_command(GROUP_SEND, order.write_files(tmp_path)) == 0
+    created_at = (datetime.now(UTC) + timedelta(hours=1)).isoformat()
     with devnet.create_client() as client:
-        height = client.get_latest_header().height
-        legs = client.prepare_group(replace(order.build_group(), created_at=None, unused_through=height))
+        legs = client.prepare_group(replace(order.build_group(), created_at=created_at))
     prepare = (
-        f"group prepare legs.csv --total=5 --reference={{reference}} --unused-through={height} --output=group.json"
+        f"group prepare legs.csv --total=5 --reference={{reference}} --created-at={created_at} --output=group.json"
     )
     assert order.run_command(prepare, tmp_path) == 0
     unsigned = (tmp_path / "group.json").read_bytes()
-    assert (
-        order.run_command(f"group sign group.json --legs=legs.csv {ORDER_OPTIONS} --unused-through={height}", tmp_path)
-        == 3
-    )
+    assert order.run_command(f"group sign group.json --legs=legs.csv {ORDER_OPTIONS}", tmp_path) == 3
     assert (tmp_path / "group.json").read_bytes() == unsigned
-    with pytest.raises(ValueError, match="created_at needs a node"):
-        replace(order.build_group(), unused_through=height).sign_legs(client.chain_id, order.key, legs)
+    with pytest.raises(ValueError, match="created_ms"):
+        order.build_group().sign_legs(client.chain_id, order.key, legs)
 
 
-def test_bug_826_group_sign_accepts_a_file_without_a_from_column(devnet: Devnet, tmp_path: Path) -> None:
+@pytest.mark.bug(826)
+def test_group_sign_accepts_a_file_without_a_from_column(devnet: Devnet, tmp_path: Path) -> None:
     order = create_order(devnet)
     (order.write_files(tmp_path) / "legs.csv").write_text("to,amount\n1,5\n")
     for command_line in (
@@ -283,7 +262,7 @@ SENDING_PATHS: list[SendingPath] = [
     f"account open --from={{sender}} --amount=5 --new-key={SecretKey.generate_key().public_key.hex()} {ORDER_OPTIONS}",
     GROUP_SEND,
     remove_creation_time(GROUP_SEND),
-    "pay legs.csv --batch-id={reference} --total=5 --created-at={created_at} --key=sender.key",
+    "pay rows.csv --batch-id={reference} --total=5 --created-at={created_at} --key=sender.key",
     HOLD_POST,
     lambda client, order: [client.send_payment(order.key, order.build_payment())],
     lambda client, order: client.send_payments(order.key, [order.build_payment()]),
@@ -313,9 +292,12 @@ def repeat_order(
     def omit_result(status: Any) -> Any:
         return status | {generator.choice(["receipt", "release"]): None} if fault == "omits results" else status
 
-    proxy = create_proxy(order.devnet.urls[0], on_request=inject_fault, edit_status=omit_result)
+    hidden_indexes = [generator.randrange(2)] if fault == "omits results" else []
+    proxy = create_proxy(
+        order.devnet.urls[0], on_request=inject_fault, edit_status=omit_result, hidden_indexes=hidden_indexes
+    )
     order.write_files(directory)
-    if name := {"missing key": "sender.key", "missing input": "legs.csv"}.get(fault):
+    for name in {"missing key": ["sender.key"], "missing input": ["legs.csv", "rows.csv"]}.get(fault, []):
         (directory / name).unlink()
     if fault == "damaged state":
         (chain_directory := directory / "qledger" / order.devnet.genesis.compute_chain_id().hex()).mkdir(parents=True)

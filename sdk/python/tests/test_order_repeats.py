@@ -1,4 +1,4 @@
-"""No sending command or call reports a pending or paid order as unpaid, whichever request a fault starts at (K18).
+"""No sending command or call reports a pending or paid order as unpaid, whichever request a fault starts at (O7).
 
 It includes the paths of the seeded test in test_order_outcomes.py. A new sending command or call needs a row in CASES.
 """
@@ -16,7 +16,6 @@ from datetime import datetime
 from functools import partial
 from itertools import count, product
 from pathlib import Path
-from typing import Any
 
 import httpx
 import pytest
@@ -38,19 +37,20 @@ from test_order_outcomes import (
 from devnet_process import find_program, pause_nodes, run_command, run_devnet, wait_until
 from qledger import Client, JoinMember, Outcome, OutcomeUnknown, QledgerError, SecretKey, Settled, Transfer, Void
 from qledger.devnet import Devnet
+from qledger.proofs import PENDING
 
 SEED = 33
 # Bounds the seeded request indexes, and those for a pending order, which a client polls for until its timeout.
 REQUEST_COUNT = 8
 TIMEOUTS_S = 1, 4, 16, 60
 ISSUER, MEMBER_ACCOUNT = 3, 4
-# In the response to a submission (docs/api.md).
+# In the response to a submission (docs/reference/api.md).
 FIRST_RESULT_OFFSET, REFUSED_RESULT = 56, 5
 RUST_PREFIX = "library-caller "
 NEW_KEY = f"--new-key={SecretKey.generate_key().public_key.hex()}"
 KEYLESS_OPTIONS = ORDER_OPTIONS.removesuffix(" --key=sender.key")
 CANCEL = f"cancel --from={{sender}} {ORDER_OPTIONS}"
-PAY = "pay legs.csv --batch-id={reference} --total=5 --created-at={created_at} --key=sender.key"
+PAY = "pay rows.csv --batch-id={reference} --total=5 --created-at={created_at} --key=sender.key"
 FAULT_RESPONSES = {
     "fails": HttpResponse(502, b""),
     "refuses": HttpResponse(422, b'{"error": {"code": "wrong_key", "message": ""}}'),
@@ -90,14 +90,8 @@ def cancel_transaction(client: Client, order: Order) -> list[Outcome]:
 
 
 def sign_prepared_group(client: Client, order: Order) -> list[Outcome]:
-    """Both steps refuse a reference that has a result, which `send_group` then returns."""
     group = order.build_group()
-    try:
-        legs = client.sign_group(order.key, group, client.prepare_group(group))
-    except ValueError as error:
-        assert "has already used reference" in str(error)
-        return client.send_group(order.key, group)
-    return client.submit_transactions(legs)
+    return client.submit_transactions(client.sign_group(order.key, group, client.prepare_group(group)))
 
 
 @dataclass
@@ -134,7 +128,7 @@ CASES = [
     Case(cancel_payment, TRANSFER, is_cancel=True),
     Case(cancel_transaction, TRANSFER, is_cancel=True),
     *(Case(RUST_PREFIX + call) for call in ("send_payment", "send_undated", "send_payments", "send_group")),
-    *(Case(RUST_PREFIX + call) for call in ("prepare_group", "submit_transaction", "submit_sole_signings")),
+    *(Case(RUST_PREFIX + call) for call in ("prepare_group", "submit_transaction")),
     *(Case(RUST_PREFIX + call, TRANSFER, is_cancel=True) for call in ("cancel_payment", "cancel_payments")),
     Case(RUST_PREFIX + "post", None, create_hold),
     Case(RUST_PREFIX + "void", None, create_hold, 100),
@@ -178,7 +172,7 @@ def run_path(
 
 @dataclass
 class RepeatedOrder:
-    """`directory` has the input files. Each repeat gets a copy without state or journal, like a standby machine."""
+    """`directory` has the input files. Each repeat gets a copy without state, like a standby machine."""
 
     case: Case
     order: Order
@@ -223,17 +217,23 @@ class RepeatedOrder:
                 process.result(60).send_signal(generator.choice([signal.SIGINT, signal.SIGTERM]))
             return FAULT_RESPONSES.get(fault)
 
-        def omit_results(status: Any) -> Any:
-            return status | {"receipt": None, "release": None} if fault == "omits results" else status
-
-        missing_names = {"missing key": ["sender.key"], "missing input": ["legs.csv", "group.json", "signed.json"]}
+        missing_names = {
+            "missing key": ["sender.key"],
+            "missing input": ["legs.csv", "rows.csv", "group.json", "signed.json"],
+        }
         for missing_name in missing_names.get(fault, []):
             (directory / missing_name).unlink(missing_ok=True)
         if fault == "damaged state":
             chain_directory = directory / "qledger" / self.order.devnet.genesis.compute_chain_id().hex()
             chain_directory.mkdir(parents=True)
             (chain_directory / "head.jsonl").touch()
-        with closing(ProxyNode(self.order.devnet.urls[0], on_request=inject_fault, edit_status=omit_results)) as proxy:
+        with closing(
+            ProxyNode(
+                self.order.devnet.urls[0],
+                on_request=inject_fault,
+                false_state=PENDING if fault == "omits results" else None,
+            )
+        ) as proxy:
             outcome = run_path(self.order, self.case.path, directory, proxy, timeout_s, process.set_result)
             return outcome, len(proxy.server.requests)
 
@@ -310,4 +310,6 @@ def test_no_sending_path_has_a_negative_outcome_after_a_fault(tmp_path: Path, st
             # After the halt, a pending order and its cancels can execute in any order.
             order.assert_outcome_matches_balance(order.case.is_cancel and not is_paid)
 
-        list(pool.map(check_final_outcome, orders))
+        # These calls must not time out, and all of their proxies share one interpreter lock.
+        with ThreadPoolExecutor(4) as small_pool:
+            list(small_pool.map(check_final_outcome, orders))

@@ -70,7 +70,8 @@ def test_malformed_response_is_a_transport_error(response: bytes, message: str) 
         HttpClient([url], None, None).send_request(url, "/", None, "", 10)
 
 
-def test_bug_113_interim_responses_are_skipped() -> None:
+@pytest.mark.bug(113)
+def test_interim_responses_are_skipped() -> None:
     interim = b"HTTP/1.1 103 Early Hints\r\nLink: </style.css>\r\n\r\nHTTP/1.1 102 Processing\r\n\r\n"
     with serve_response(interim + RESPONSE) as (url, _):
         assert HttpClient([url], None, None).send_request(url, "/", None, "", 10) == (200, b"ok")
@@ -86,10 +87,11 @@ def test_urls_are_normalized_or_refused() -> None:
             normalize_url(url, False)
 
 
+@pytest.mark.bug(825)
 @pytest.mark.parametrize(
     "url", ["http://u:secret@a.invalid:x", "ftp://a.invalid?secret", "http://u:1/secret@a.invalid"]
 )
-def test_bug_825_error_does_not_quote_a_password(url: str) -> None:
+def test_error_does_not_quote_a_password(url: str) -> None:
     with pytest.raises(ValueError, match="node URL") as raised:
         normalize_url(url, False)
     assert "secret" not in str(raised.value)
@@ -112,7 +114,8 @@ def serve_slowly(prefix: bytes, part: bytes, part_count: int) -> Iterator[str]:
         yield f"http://127.0.0.1:{listener.getsockname()[1]}"
 
 
-def test_bug_512_request_ends_with_its_call(network: Network) -> None:
+@pytest.mark.bug(512)
+def test_request_ends_with_its_call(network: Network) -> None:
     network.nodes.append(node := MockNode(network.honest_handler))
     with socket.create_server(("127.0.0.1", 0)) as silent_listener:
         urls = [node.url, f"http://127.0.0.1:{silent_listener.getsockname()[1]}"]
@@ -128,11 +131,13 @@ def test_bug_512_request_ends_with_its_call(network: Network) -> None:
                     request = stream.read()
 
 
-def test_bug_514_timeout_bounds_a_slow_header() -> None:
+@pytest.mark.bug(514)
+def test_timeout_bounds_a_slow_header() -> None:
     with serve_slowly(b"HTTP/1.1 200 OK\r\nA: ", b"a", 300) as url, pytest.raises(TransportError, match="timed out"):
         HttpClient([url], None, None).send_request(url, "/", None, "", 1)
 
 
-def test_bug_814_download_that_keeps_arriving_outlasts_the_request_timeout() -> None:
+@pytest.mark.bug(814)
+def test_download_that_keeps_arriving_outlasts_the_request_timeout() -> None:
     with serve_slowly(b"HTTP/1.0 200 OK\r\n\r\n", bytes(1 << 17), 40) as url:
         assert HttpClient([url], None, None).send_request(url, "/", None, "", 3) == (200, bytes(40 << 17))

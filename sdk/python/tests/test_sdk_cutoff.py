@@ -13,14 +13,26 @@ from datetime import UTC, datetime, timedelta
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from typing import Any
-from uuid import uuid4
 
 import httpx
 import pytest
 
 import qledger
-from devnet_process import find_program, run_command, run_devnet
-from qledger import Action, Balance, Client, MemberSnapshot, OpenHold, Payment, QledgerError, Receipt, Settled
+from cluster import send_request
+from devnet_process import find_program, run_command, run_devnet, wait_until
+from lag_refusals import repeating_client
+from qledger import (
+    Action,
+    Balance,
+    Client,
+    MemberSnapshot,
+    OpenHold,
+    Payment,
+    QledgerError,
+    Receipt,
+    Settled,
+    generate_reference,
+)
 from qledger.cutoff import revert_receipts
 from qledger.devnet import Devnet
 
@@ -47,7 +59,7 @@ class History:
         return subprocess.run(command, capture_output=True, text=True, timeout=120, check=False)
 
     def fetch_path(self, path: str) -> httpx.Response:
-        return httpx.get(f"{self.devnet.urls[0]}/v1/{path}", timeout=60, trust_env=False, verify=False)
+        return repeating_client.get(f"{self.devnet.urls[0]}/v1/{path}")
 
     def read_export(self, arguments: str, path: str, height: int) -> list[dict[str, Any]]:
         """Return the rows, on which the command and the node must agree in both formats."""
@@ -63,7 +75,7 @@ class History:
 
 @pytest.fixture(scope="module")
 def history(tmp_path_factory: pytest.TempPathFactory) -> Iterator[History]:
-    directory, options = tmp_path_factory.mktemp("cutoff"), ["--block-interval-ms=500", "--rule-version=2"]
+    directory, options = tmp_path_factory.mktemp("cutoff"), ["--block-interval-ms=500"]
     with (
         run_devnet(directory / "net", *options, account_count=GENESIS_ACCOUNT_COUNT) as devnet,
         Client(devnet.genesis, devnet.urls, state_directory=directory / "state") as client,
@@ -74,7 +86,11 @@ def history(tmp_path_factory: pytest.TempPathFactory) -> Iterator[History]:
         run_command(devnet, "membership", "propose", "issuer", str(ISSUER))
         for account in EARLY_JOINERS:
             run_command(devnet, "account", "join", str(account), "--member=1")
-        history, accounts, hold = History(devnet, client, [], [], []), [*EARLY_JOINERS, OPENED], uuid4()
+        # Its batch record takes a slot of the hold table, and must not appear as a hold.
+        (directory / "rows.csv").write_text(f"id,from,to,amount\n1,{EARLY_JOINERS[0]},1,1\n")
+        batch = "--batch-id=batch", "--total=1", f"--created-at={datetime.now(UTC).isoformat()}"
+        run_command(devnet, "pay", str(directory / "rows.csv"), *batch)
+        history, accounts, hold = History(devnet, client, [], [], []), [*EARLY_JOINERS, OPENED], generate_reference()
         steps: list[tuple[int, Action, int]] = [
             (BANK, qledger.OpenMemberAccount(1, keys[BANK].public_key), 0),
             (ISSUER, qledger.Fund(OPENED, 900), 900),
@@ -85,7 +101,8 @@ def history(tmp_path_factory: pytest.TempPathFactory) -> Iterator[History]:
             (JOINER, qledger.Hold(9, 1), 893),
         ]
         for index, (sender, action, funded) in enumerate(steps):
-            outcome = client.send_payment(keys[sender], Payment(sender, hold if index in (2, 6) else uuid4(), action))
+            reference = hold if index in (2, 6) else generate_reference()
+            outcome = client.send_payment(keys[sender], Payment(sender, reference, action))
             assert isinstance(outcome, Settled)
             current = map(client.get_account, sorted([*accounts, JOINER] if index >= 3 else accounts))
             balances = {account.id: Balance(account.balance, account.entry_count) for account in current}
@@ -144,7 +161,7 @@ def test_opening_balances_plus_statement_equal_closing_balances(history: History
     entries = history.client.cutoff.iterate_member_entries(opening, closing.height)
     assert [(account, entry.entry) for account, entry in entries] == [(row["account"], row["entry"]) for row in rows]
     url = f"{history.devnet.urls[0]}/v1/members/1/stream?after_height={opening.height}&skip=1"
-    with httpx.stream("GET", url, timeout=60, trust_env=False) as response:
+    with repeating_client.stream("GET", url, timeout=60) as response:
         stream = map(json.loads, filter(None, response.iter_lines()))
         assert [next(stream) for _ in rows[1:]] == rows[1:]
         run_command(history.devnet, "account", "join", "77", "--member=1")
@@ -163,7 +180,10 @@ def test_opening_balances_plus_statement_equal_closing_balances(history: History
     ],
 )
 def test_invalid_request_names_its_cause(history: History, path: str, message: str) -> None:
-    assert message in history.fetch_path(path).json()["error"]["message"]
+    # One of these errors is `height_not_reached`, which `fetch_path` would not return.
+    wait_until(
+        lambda: message in json.loads(send_request(history.devnet.urls[0], f"/v1/{path}").body)["error"]["message"]
+    )
 
 
 Lie = Callable[[str, Callable[[str], bytes]], bytes]
@@ -235,10 +255,10 @@ def test_lying_node_is_detected(
     height, time_ms = history.receipts[2].height, history.receipts[2].time_ms
     with (
         run_lying_proxy(history, path_part, lie) as url,
-        Client(history.devnet.genesis, [url], timeout_s=3, state_directory=tmp_path) as client,
+        Client(history.devnet.genesis, [url], timeout_s=8, state_directory=tmp_path) as client,
         ThreadPoolExecutor() as pool,
     ):
-        process = pool.submit(history.run_cutoff, f"{command} --at {format_time(time_ms)} --timeout 3", url)
+        process = pool.submit(history.run_cutoff, f"{command} --at {format_time(time_ms)} --timeout 8", url)
         with pytest.raises(QledgerError, match=messages[1]):
             match command.split()[0]:
                 case "supply":

@@ -9,6 +9,7 @@ import subprocess
 import sys
 import venv
 from collections.abc import Iterator
+from datetime import UTC, datetime, timedelta
 from itertools import islice
 from pathlib import Path
 
@@ -17,9 +18,9 @@ import pytest
 from devnet_process import REPOSITORY, run_command, run_devnet, wait_until
 from qledger import (
     ApiError,
-    Cancelled,
     Client,
     Cursor,
+    Expired,
     OpenAccount,
     OutcomeUnknown,
     Receipt,
@@ -51,7 +52,9 @@ def client(devnet: Devnet) -> Iterator[Client]:
 
 def test_transfer_settles_once(devnet: Devnet, client: Client) -> None:
     account, key = devnet.open_funded_account(500)
-    transaction = client.sign_transaction(key, account, Transfer(1, 120), reference=b"invoice 00000042")
+    transaction = client.sign_transaction(
+        key, account, Transfer(1, 120), reference=b"invoice 00000042", created_at=datetime.now(UTC)
+    )
     outcome = client.submit_transaction(transaction)
     assert isinstance(outcome, Settled)
     assert (outcome.receipt.sender_balance, outcome.receipt.reference) == (380, b"invoice 00000042")
@@ -90,10 +93,11 @@ def test_open_account_and_rotate_key(devnet: Devnet, client: Client, tmp_path: P
 def test_expiry(devnet: Devnet, node_count: int) -> None:
     account, key = devnet.open_funded_account()
     with Client(devnet.genesis, devnet.urls[:node_count]) as client:
-        transaction = sign_transaction(client.chain_id, key, account, Transfer(1, 1), client.get_latest_header().height)
-        outcome = client.submit_transaction(transaction)
-        assert isinstance(outcome, OutcomeUnknown) and "this signing has expired" in outcome.reason
-        assert isinstance(client.cancel_transaction(key, transaction), Cancelled)
+        created_at = datetime.now(UTC) - timedelta(hours=1)
+        transaction = sign_transaction(client.chain_id, key, account, Transfer(1, 1), created_at=created_at)
+        assert client.submit_transaction(transaction) == client.cancel_transaction(key, transaction) == Expired()
+        damaged = Transaction(client.chain_id, transaction.data[:32] + bytes(16) + transaction.data[48:])
+        assert isinstance(client.submit_transaction(damaged), Refused)
 
 
 def test_batch_statement_and_resumed_stream(devnet: Devnet, client: Client) -> None:

@@ -1,5 +1,6 @@
 """Hedged requests, and the memory of silent nodes."""
 
+import math
 import threading
 import time
 from collections.abc import Callable, Iterator
@@ -10,7 +11,7 @@ from mock_network import Handler, Network, Request
 from devnet_process import wait_until
 from qledger import Client, Settled
 from qledger.errors import TransportError
-from qledger.hedging import READ, Call
+from qledger.hedging import READ, Call, RequestKind
 from qledger.transport import Node
 
 # Below the timeout of one request, so a call succeeds only if it leaves the silent node early.
@@ -54,21 +55,24 @@ def test_silent_node_is_bypassed_and_remembered(network: Network, create_silent_
         assert isinstance(client.submit_transaction(transaction), Settled)
 
 
-def test_bug_1051_slow_unavailable_node_is_awaited_after_a_majority_has_answered(network: Network) -> None:
+@pytest.mark.bug(1051)
+def test_slow_unavailable_node_is_awaited_after_a_majority_has_answered(network: Network) -> None:
     nodes = network.create_client(*[network.honest_handler] * 3)._components.nodes
     nodes.set_available(nodes.urls[2], False)
     call = Call(nodes, READ, 3, 30, lambda node: time.sleep(node.url == nodes.urls[2]))
     assert len(call.collect_answers()) == 3
 
 
-def test_bug_1086_earlier_answer_lags_only_beyond_the_blocks_of_the_delay(network: Network) -> None:
+@pytest.mark.bug(1086)
+def test_earlier_answer_lags_only_beyond_the_blocks_of_the_delay(network: Network) -> None:
     nodes = network.create_client(*[network.honest_handler] * 3)._components.nodes
     heights, arrival_times = (50, 100, 120), (0, 0, 20 * nodes.block_interval_s)
     nodes.record_heights(dict(zip(nodes.urls, heights, strict=True)), dict(zip(nodes.urls, arrival_times, strict=True)))
     assert list(map(nodes.is_available, nodes.urls)) == [False, True, True]
 
 
-def test_bug_1086_only_a_survey_awaits_an_overdue_node_again(network: Network) -> None:
+@pytest.mark.bug(1086)
+def test_only_a_survey_awaits_an_overdue_node_again(network: Network) -> None:
     nodes = network.create_client(*[network.honest_handler] * 3)._components.nodes
 
     def count_answers(**options: bool) -> int:
@@ -79,9 +83,8 @@ def test_bug_1086_only_a_survey_awaits_an_overdue_node_again(network: Network) -
     assert count_answers(awaits_overdue_nodes=True) == 3
 
 
-def test_bug_1052_request_that_expires_in_a_pause_is_repeated(
-    network: Network, monkeypatch: pytest.MonkeyPatch
-) -> None:
+@pytest.mark.bug(1052)
+def test_request_that_expires_in_a_pause_is_repeated(network: Network, monkeypatch: pytest.MonkeyPatch) -> None:
     nodes, has_resumed = network.create_client(*[network.honest_handler] * 2)._components.nodes, threading.Event()
 
     def pause_once(_: Call[None]) -> None:
@@ -127,6 +130,23 @@ def test_submission_behind_a_backlog_or_halt_reaches_at_most_two_nodes(
     assert 1 <= sum(bool(request.body) for node in network.nodes for request in node.requests) <= 2
 
 
+@pytest.mark.parametrize(("mark_duration_s", "is_marked"), [(math.inf, True), (0, False)])
+def test_hedged_submission_is_marked_until_the_original_may_be_lost(
+    network: Network, monkeypatch: pytest.MonkeyPatch, mark_duration_s: float, is_marked: bool
+) -> None:
+    nodes, marks = network.create_client(*[network.honest_handler] * 2)._components.nodes, list[bool]()
+    monkeypatch.setattr("qledger.hedging.COPY_MARK_DURATION_S", mark_duration_s)
+    monkeypatch.setattr(type(nodes), "is_available", lambda *_: True)
+
+    def lose_original(node: Node) -> None:
+        assert node.call_ended
+        marks.append(node.is_copy)
+        node.call_ended.wait(60 if len(marks) == 1 else 0)
+
+    Call(nodes, RequestKind(0.1, transaction_count=1), 1, 60, lose_original).collect_answers()
+    assert sorted(marks) == [False, is_marked]
+
+
 def test_faster_node_becomes_preferred(network: Network) -> None:
     def respond_slowly(request: Request) -> object:
         time.sleep(0.25)
@@ -140,7 +160,7 @@ def test_faster_node_becomes_preferred(network: Network) -> None:
         assert isinstance(client.submit_transaction(transaction), Settled)
         return any(request.body for request in network.nodes[1].requests)
 
-    wait_until(submit_to_second_node, timeout_s=5)
+    wait_until(submit_to_second_node)
 
 
 def test_hedge_delay_follows_the_measured_latency(network: Network) -> None:

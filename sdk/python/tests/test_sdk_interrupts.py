@@ -5,6 +5,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from itertools import count
 
+import pytest
 from mock_network import Network
 
 from isolation import start_call
@@ -30,7 +31,8 @@ def interrupt_call(call: Callable[[], object], event_number: int) -> bool:
     return next(numbers) > event_number
 
 
-def test_bug_515_no_interrupt_hangs_a_later_call(network: Network) -> None:
+@pytest.mark.bug(515)
+def test_no_interrupt_hangs_a_later_call(network: Network) -> None:
     transaction = network.chain.sign_transfer()
     network.chain.append_block([transaction])
     client = network.create_client(network.honest_handler)
@@ -42,7 +44,8 @@ def test_bug_515_no_interrupt_hangs_a_later_call(network: Network) -> None:
     assert event_number > 20
 
 
-def test_bug_515_no_interrupt_keeps_the_survey_lock(network: Network) -> None:
+@pytest.mark.bug(515)
+def test_no_interrupt_keeps_the_survey_lock(network: Network) -> None:
     network.chain.append_block()
     client = network.create_client(network.honest_handler, timeout_s=10)
     session = client._components.session

@@ -1,18 +1,24 @@
 """The client against mock nodes that lie, stall or are stale."""
 
 import threading
+from dataclasses import replace
+from functools import partial
 from itertools import islice
+from unittest.mock import Mock
 
 import pytest
 from mock_network import (
+    ACCOUNT_KEY,
     INITIAL_BALANCE,
     SHORT_TIMEOUT_S,
     ZERO,
     Handler,
+    HttpResponse,
     MockChain,
     Network,
     Request,
     encode_account,
+    list_request_keys,
 )
 
 from qledger import (
@@ -23,20 +29,29 @@ from qledger import (
     Cursor,
     Expired,
     OutcomeUnknown,
+    Payment,
     Receipt,
     Settled,
+    Transfer,
     UnavailableError,
+    VerificationError,
     WrongChainError,
     schema,
+    state_pages,
 )
-from qledger.submission import DUPLICATE, EXPIRED, REFUSED, SETTLED
-from qledger.transport import encode_records, parse_api_error
+from qledger.arguments import UNIX_EPOCH
+from qledger.commitments import BLINDED, SALTED
+from qledger.proofs import EXPIRED, OTHER_BODY, PENDING, REFUSED, SETTLED, UNKNOWN
+from qledger.transport import parse_api_error
+
+# Released chains have salted receipts, from rule versions 2 and 3.
+with_each_scheme = pytest.mark.parametrize("network", [SALTED, BLINDED], ids=["salted", "blinded"], indirect=True)
 
 
 @pytest.mark.parametrize(
     "response",
     [
-        schema.AccountView(1, schema.AccountProof(schema.MerkleProof(1, encode_account(5).hex(), []), ZERO)),
+        state_pages.AccountView(1, state_pages.AccountProof(schema.MerkleProof(1, encode_account(5).hex(), []), ZERO)),
         b"<html>",
         b'{"height": -1}',
         b"\xff",
@@ -81,7 +96,9 @@ def test_client_never_moves_backward(network: Network) -> None:
 
 def test_unproved_height_does_not_raise_min_height(network: Network) -> None:
     network.chain.append_block()
-    view = schema.AccountView(10**9, schema.AccountProof(schema.MerkleProof(1, encode_account(0).hex(), []), ZERO))
+    view = state_pages.AccountView(
+        10**9, state_pages.AccountProof(schema.MerkleProof(1, encode_account(0).hex(), []), ZERO)
+    )
     client = network.create_client(network.override_path("accounts/0", view), network.honest_handler)
     assert client.get_account(0).height == client.verified_height == 1
 
@@ -110,9 +127,9 @@ def test_stalled_node_causes_failover(network: Network) -> None:
     release.set()
 
 
-def test_expiry_is_proved_if_the_timeout_ends_a_pass_over_the_nodes(network: Network) -> None:
-    transaction, release = network.chain.sign_transfer(expiry_height=1), threading.Event()
-    network.chain.append_block()
+def test_expiry_is_proved_beside_a_lying_and_a_stalled_node(network: Network) -> None:
+    transaction, release = network.chain.sign_transfer(), threading.Event()
+    network.chain.append_block(sealed_seconds=range(1))
     handlers: list[Handler] = [network.override_result(EXPIRED), lambda _: release.wait(), network.honest_handler]
     assert network.create_client(*handlers, timeout_s=SHORT_TIMEOUT_S).submit_transaction(transaction) == Expired()
     release.set()
@@ -131,7 +148,7 @@ def test_last_header_of_an_epoch_ends_that_epoch(network: Network) -> None:
 
 
 def test_transition_below_a_returned_block_is_a_conflict(network: Network) -> None:
-    forked_chain, transaction = MockChain(), network.chain.sign_transfer(expiry_height=2)
+    forked_chain, transaction = MockChain(), network.chain.sign_transfer()
     forked_chain.append_block()
     forked_chain.append_block()
     network.chain.rotate_keys()
@@ -152,25 +169,16 @@ def test_error_text_of_a_node_has_no_control_characters() -> None:
     assert str(error) == "a :  [2K settled"
 
 
-def test_receipt_of_another_transaction_is_refused(network: Network) -> None:
-    other, transaction = network.chain.sign_transfer(1), network.chain.sign_transfer(2)
-    network.chain.append_block([other])
-
-    def handle_request(request: Request) -> object:
-        path = request.path.replace(transaction.id.hex(), other.id.hex())
-        return network.override_result(SETTLED, height=1)(Request(path, request.query, request.body))
-
-    outcome = network.create_client(handle_request, timeout_s=SHORT_TIMEOUT_S).submit_transaction(transaction)
+@pytest.mark.parametrize("state", [SETTLED, OTHER_BODY])
+@pytest.mark.parametrize(("number", "created_ms"), [(2, 0), (1, 1000)], ids=["other reference", "other second"])
+def test_receipt_of_another_order_is_refused(network: Network, state: int, number: int, created_ms: int) -> None:
+    network.chain.append_block([network.chain.sign_transfer(1)])
+    client = network.create_client(network.override_result(state, height=1), timeout_s=SHORT_TIMEOUT_S)
+    outcome = client.submit_transaction(network.chain.sign_transfer(number, created_ms))
     assert isinstance(outcome, OutcomeUnknown) and "is not that of" in outcome.reason
 
 
-def test_first_result_of_another_payment_is_refused(network: Network) -> None:
-    network.chain.append_block([network.chain.sign_transfer(1)])
-    client = network.create_client(network.override_result(DUPLICATE, height=1), timeout_s=SHORT_TIMEOUT_S)
-    outcome = client.submit_transaction(network.chain.sign_transfer(2))
-    assert isinstance(outcome, OutcomeUnknown) and "is not the result" in outcome.reason
-
-
+@with_each_scheme
 def test_altered_receipt_is_refused(network: Network) -> None:
     transaction = network.chain.sign_transfer()
     network.chain.append_block([transaction])
@@ -183,38 +191,70 @@ def test_altered_receipt_is_refused(network: Network) -> None:
 
 
 @pytest.mark.parametrize("byzantine_count", [1, 2])
-def test_false_expiry_is_disproved_from_the_statement(network: Network, byzantine_count: int) -> None:
-    transaction = network.chain.sign_transfer(expiry_height=2)
-    network.chain.append_block([transaction])
-    network.chain.append_block()
-    byzantine_handlers = [network.override_result(EXPIRED)] * byzantine_count
-    client = network.create_client(*byzantine_handlers)
-    assert isinstance(client.submit_transaction(transaction), Settled)
-
-
-def test_default_client_does_not_believe_expiry_from_two_nodes(network: Network) -> None:
-    transaction = network.chain.sign_transfer(expiry_height=1)
-    network.chain.append_block([transaction])
-    client = network.create_client(network.override_result(EXPIRED), network.override_result(EXPIRED))
-    assert isinstance(client.submit_transaction(transaction), Settled)
+@pytest.mark.parametrize("lie", ["no proof", "sealed key", "omitted key", "other second"])
+def test_false_expiry_is_not_reported(network: Network, byzantine_count: int, lie: str) -> None:
+    chain, transaction = network.chain, network.chain.sign_transfer()
+    chain.append_block([transaction], sealed_seconds=range(1))
+    chain.append_block(sealed_seconds=range(1, 2))
+    if lie == "omitted key":
+        chain.seals[1] = replace(chain.seals[1], sealed_count=0, leaves=[])
+    sealing_heights = {"no proof": [], "other second": [2]}.get(lie, [1])
+    handlers = [network.override_result(EXPIRED, sealing_heights=sealing_heights)] * byzantine_count
+    outcome = network.create_client(*handlers, timeout_s=SHORT_TIMEOUT_S).submit_transaction(transaction)
+    assert isinstance(outcome, OutcomeUnknown)
+    chain.seals[1] = replace(chain.seals[1], seal_end=chain.seals[1].seal_start)
+    assert isinstance(network.create_client(*handlers, network.honest_handler).submit_transaction(transaction), Settled)
 
 
 def test_repeated_url_counts_once(network: Network) -> None:
-    transaction = network.chain.sign_transfer(expiry_height=1)
-    network.chain.append_block([transaction])
-    network.create_client(network.override_result(EXPIRED))
-    urls = [network.nodes[0].url, network.nodes[0].url + "/"]
-    with Client(network.chain.genesis, urls) as client:
-        assert client._components.nodes.urls == urls[:1]
-        assert isinstance(client.submit_transaction(transaction), Settled)
+    [url] = network.create_client(network.honest_handler)._components.nodes.urls
+    with Client(network.chain.genesis, [url, url + "/"]) as client:
+        assert client._components.nodes.urls == [url]
 
 
-@pytest.mark.parametrize("node_count", [1, 2])
-def test_expiry_requires_a_certified_expiry_height(network: Network, node_count: int) -> None:
+def test_expiry_requires_a_certified_seal(network: Network) -> None:
     network.chain.append_block()
-    client = network.create_client(*[network.override_result(EXPIRED)] * node_count, timeout_s=SHORT_TIMEOUT_S)
-    assert isinstance(client.submit_transaction(network.chain.sign_transfer(expiry_height=2)), OutcomeUnknown)
-    assert client.submit_transaction(network.chain.sign_transfer(expiry_height=1)) == Expired()
+    # Its header has the certificate of the real block 1.
+    forged_chain = MockChain()
+    forged_chain.append_block(sealed_seconds=range(1)).certificate.endorsements = network.chain.blocks[
+        1
+    ].certificate.endorsements
+    client = network.create_client(
+        lambda request: (forged_chain if request.body else network.chain).handle_request(request),
+        timeout_s=SHORT_TIMEOUT_S,
+    )
+    outcome = client.submit_transaction(network.chain.sign_transfer())
+    assert isinstance(outcome, OutcomeUnknown) and "invalid signature" in outcome.reason
+
+
+@pytest.mark.parametrize("is_absent", [True, False])
+def test_block_of_an_ended_epoch_decides_no_later_order(network: Network, is_absent: bool) -> None:
+    """The epoch ends at `time_ms` 2, so its blocks decide only the seconds up to 60 (K18)."""
+    earlier, later = (network.chain.sign_transfer(0, created_ms) for created_ms in (60_999, 61_000))
+    network.chain.append_block([] if is_absent else [earlier, later], sealed_seconds=range(100))
+    network.chain.rotate_keys()
+    network.chain.append_block()
+    client = network.create_client(network.honest_handler, timeout_s=3)
+    assert isinstance(client.submit_transaction(earlier), Expired if is_absent else Settled)
+    assert isinstance(client.submit_transaction(later), OutcomeUnknown)
+
+
+@pytest.mark.bug(1202)
+@pytest.mark.parametrize("state", [PENDING, UNKNOWN, EXPIRED])
+def test_one_honest_node_proves_the_outcomes_of_many_blocks(network: Network, state: int) -> None:
+    for number in range(10):
+        network.chain.append_block([network.chain.sign_transfer(number)])
+    network.chain.append_block(sealed_seconds=range(1))
+    payments = [Payment(0, bytes([number]) * 16, Transfer(1, 1), created_at=UNIX_EPOCH) for number in range(11)]
+
+    def deny_results(request: Request) -> object:
+        results = [(state, 0, 0, 0)] * len(list_request_keys(request))
+        return network.chain.encode_results(results) if request.body else network.honest_handler(request)
+
+    client = network.create_client(deny_results, lambda _: HttpResponse(502, b""), network.honest_handler)
+    outcomes = client.find_outcomes(payments)
+    assert list(map(type, outcomes)) == [Settled] * 10 + [Expired]
+    assert client.send_payments(ACCOUNT_KEY, payments) == outcomes
 
 
 def test_refusal_leaves_the_outcome_unknown(network: Network) -> None:
@@ -236,7 +276,7 @@ def test_absence_of_an_account_needs_a_proof(network: Network) -> None:
 
 
 def test_mistyped_id_is_not_reported_as_expired(network: Network) -> None:
-    transaction = network.chain.sign_transfer(expiry_height=1)
+    transaction = network.chain.sign_transfer()
     network.chain.append_block([transaction])
     mistyped_id = transaction.id[:-1] + bytes([transaction.id[-1] ^ 1])
     handler = network.override_path(f"transactions/{mistyped_id.hex()}", schema.TransactionStatus("expired", 1, None))
@@ -244,6 +284,29 @@ def test_mistyped_id_is_not_reported_as_expired(network: Network) -> None:
     assert isinstance(outcome, OutcomeUnknown) and "mistyped" in outcome.reason
 
 
+@with_each_scheme
+@pytest.mark.parametrize("field", ["group", "siblings", "record_count", "opening"])
+def test_altered_receipt_proof_is_refused(network: Network, field: str) -> None:
+    network.chain.append_block([network.chain.sign_transfer(number) for number in range(3)])
+    client, proof = network.create_client(network.honest_handler), network.chain.build_receipt_proof(1, 0)
+    open_receipt = partial(client._components.reader.open_receipt, height=1, index=0)
+    client.get_latest_header()
+    # The header is cached, so the node is not used.
+    assert open_receipt(Mock(), proof=proof).sender_entry_count == 1
+    name = "salt" if field == "opening" and proof.salt else field
+    values = {
+        "group": proof.group[:-2] + "01",
+        "siblings": proof.siblings[::-1],
+        "record_count": 4,
+        "salt": bytes(16).hex(),
+        "opening": network.chain.scheme.build_opening(1).hex(),
+    }
+    setattr(proof, name, values[name])
+    with pytest.raises(VerificationError, match="receipts_root"):
+        open_receipt(Mock(), proof=proof)
+
+
+@with_each_scheme
 @pytest.mark.parametrize("indexes", [[], [0, 2], [1, 0, 2], [0, 0, 1]])
 def test_incomplete_statement_causes_failover(network: Network, indexes: list[int]) -> None:
     network.chain.append_block([network.chain.sign_transfer(number) for number in range(3)])
@@ -252,6 +315,7 @@ def test_incomplete_statement_causes_failover(network: Network, indexes: list[in
     assert [entry.entry for entry in client.iterate_statement(0)] == [1, 2, 3]
 
 
+@with_each_scheme
 @pytest.mark.parametrize("defect", ["truncation", "repetition", "omission", "skipped block"])
 def test_stream_loses_and_repeats_nothing(network: Network, defect: str) -> None:
     for first in (0, 2):
@@ -264,7 +328,7 @@ def test_stream_loses_and_repeats_nothing(network: Network, defect: str) -> None
         "skipped block": receipts[2],
     }[defect]
     responses = {
-        "blocks/1/receipts": encode_records(b"QLRC", network.chain.chain_id, 1, records),
+        "blocks/1/receipts": network.chain.encode_receipts(1, records),
         "stream": b'event: block\ndata: {"height": 1}\n\n',
     }
 

@@ -16,7 +16,8 @@ import pytest
 from mock_network import SHORT_TIMEOUT_S, HttpResponse, MockChain, Network, Request
 
 from qledger import ApiError, BlockEnd, ConflictError, Cursor, Settled, StateError, UnavailableError, WrongChainError
-from qledger.files import replace_files_if, try_shared_lock
+from qledger.chain import MIN_LINK_LENGTH
+from qledger.files import replace_files_if
 from qledger.hedging import Call
 from qledger.transport import Node
 
@@ -81,8 +82,9 @@ def test_settlement_by_former_keys_is_not_reported(network: Network, earlier_cou
     assert isinstance(outcome, Settled) and outcome.receipt.height == 5
 
 
+@pytest.mark.bug(1050)
 @pytest.mark.parametrize(("timeout_s", "expected_height"), [(30, 5), (3.1, None)])
-def test_bug_1050_paused_client_reports_no_settlement_by_former_keys(
+def test_paused_client_reports_no_settlement_by_former_keys(
     network: Network, monkeypatch: pytest.MonkeyPatch, timeout_s: float, expected_height: int | None
 ) -> None:
     transaction, forged_chain = network.chain.sign_transfer(), MockChain()
@@ -108,9 +110,11 @@ def test_bug_1050_paused_client_reports_no_settlement_by_former_keys(
 
 
 @pytest.mark.parametrize("earlier_count", [3, 2050])
+@pytest.mark.parametrize("has_accumulator", [False, True])
 def test_forged_block_inside_a_retired_epoch_is_not_returned(
-    network: Network, earlier_count: int, tmp_path: Path
+    network: Network, earlier_count: int, has_accumulator: bool, tmp_path: Path
 ) -> None:
+    network.chain.has_accumulator = has_accumulator
     forged_chain = MockChain()
     forged_chain.append_block([network.chain.sign_transfer()])
     append_blocks(network.chain, earlier_count).rotate_keys()
@@ -121,10 +125,15 @@ def test_forged_block_inside_a_retired_epoch_is_not_returned(
         ),
         network.honest_handler,
     )
+    honest_client = network.create_client(network.honest_handler, state_directory=tmp_path)
+    if earlier_count > MIN_LINK_LENGTH and not has_accumulator:
+        for unlinked_client in (client, honest_client):
+            with pytest.raises(UnavailableError, match="unlinked"):
+                unlinked_client._components.reader.get_header(1)
+        return
     # A hedged request may get the real block first.
     with suppress(ConflictError):
         assert next(client.stream_receipts(cursor=Cursor(1))) == BlockEnd(1)
-    honest_client = network.create_client(network.honest_handler, network.honest_handler, state_directory=tmp_path)
     assert next(honest_client.stream_receipts(cursor=Cursor(1))) == BlockEnd(1)
 
 
@@ -138,7 +147,8 @@ def test_trusted_header_protects_a_client_without_state(network: Network) -> Non
     assert network.create_client(network.honest_handler, trusted_header=trusted_header).get_account(0).height == 2
 
 
-def test_bug_823_trusted_last_block_of_an_epoch_needs_its_child(network: Network, tmp_path: Path) -> None:
+@pytest.mark.bug(823)
+def test_trusted_last_block_of_an_epoch_needs_its_child(network: Network, tmp_path: Path) -> None:
     network.chain.rotate_keys()
     last_membership = msgspec.structs.replace(network.chain.membership, epoch=2)
     header = append_blocks(network.chain, 1).append_block(next_membership=last_membership).header
@@ -171,22 +181,6 @@ def test_damaged_state_is_an_error(network: Network, field: str, message: str) -
         network.create_client(network.honest_handler)
 
 
-def test_forked_child_does_not_keep_the_state_lock(tmp_path: Path) -> None:
-    context = multiprocessing.get_context("fork")
-    release = context.Event()
-    child = context.Process(target=release.wait, daemon=True)
-    with try_shared_lock(tmp_path / "lock") as is_locked:
-        assert is_locked
-        child.start()
-    with (tmp_path / "lock").open() as file:
-        try:
-            # Raises BlockingIOError if the child holds the lock.
-            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-            assert child.is_alive()
-        finally:
-            release.set()
-
-
 def test_stream_from_before_fork_fails_at_once(network: Network) -> None:
     def read_stream() -> None:
         with pytest.raises(RuntimeError, match="before fork"):
@@ -201,7 +195,8 @@ def test_stream_from_before_fork_fails_at_once(network: Network) -> None:
     assert child.exitcode == 0
 
 
-def test_bug_511_suspended_writer_neither_blocks_nor_overwrites_a_later_one(tmp_path: Path) -> None:
+@pytest.mark.bug(511)
+def test_suspended_writer_neither_blocks_nor_overwrites_a_later_one(tmp_path: Path) -> None:
     check_count = 0
 
     def write_after_last_check() -> bool:
@@ -214,18 +209,17 @@ def test_bug_511_suspended_writer_neither_blocks_nor_overwrites_a_later_one(tmp_
     assert (tmp_path / "head.jsonl").read_bytes() == b"later"
 
 
-def test_bug_511_only_the_lock_of_an_earlier_release_fails_a_call(network: Network) -> None:
-    client = network.create_client(append_blocks(network.chain, 1).handle_request, timeout_s=3)
+@pytest.mark.bug(511)
+def test_lock_of_an_earlier_release_fails_no_call(network: Network) -> None:
+    client = network.create_client(append_blocks(network.chain, 1).handle_request)
     with get_head_path(network).with_name("lock").open("a+b") as file:
-        fcntl.flock(file, fcntl.LOCK_SH)
-        assert client.get_account(0).height == 1
         fcntl.flock(file, fcntl.LOCK_EX)
-        network.chain.append_block()
-        with pytest.raises(StateError, match="another process holds .*lock"):
-            client.get_account(0)
+        assert client.get_account(0).height == 1
+        assert '"height":1,' in get_head_path(network).read_text().partition("\n")[0]
 
 
-def test_bug_517_new_headers_do_not_evict_the_hash_chain(network: Network, monkeypatch: pytest.MonkeyPatch) -> None:
+@pytest.mark.bug(517)
+def test_new_headers_do_not_evict_the_hash_chain(network: Network, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr("qledger.chain.MAX_CACHED_HEADERS", 8)
     append_blocks(network.chain, 40).rotate_keys()
     client = network.create_client(append_blocks(network.chain, 20).handle_request, timeout_s=10)
@@ -262,7 +256,8 @@ def test_headers_are_requested_concurrently(network: Network, has_rotation: bool
     assert has_concurrent_requests.is_set()
 
 
-def test_bug_1078_slow_node_does_not_delay_the_hash_chain(network: Network, monkeypatch: pytest.MonkeyPatch) -> None:
+@pytest.mark.bug(1078)
+def test_slow_node_does_not_delay_the_hash_chain(network: Network, monkeypatch: pytest.MonkeyPatch) -> None:
     # Only the healthy node's round trip can then end its wait for the slow node's window.
     monkeypatch.setattr("qledger.headers.STALL_TIMEOUT_S", 1e6)
     append_blocks(network.chain, 100).rotate_keys()
@@ -289,14 +284,15 @@ def test_bug_1078_slow_node_does_not_delay_the_hash_chain(network: Network, monk
             is_released.set()
 
 
-def test_bug_519_hash_chain_replaces_a_missing_witness(network: Network, monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr("qledger.headers.MAX_REQUIRED_LINK_LENGTH", 4)
+@pytest.mark.bug(519)
+def test_one_node_supplies_the_hash_chain(network: Network) -> None:
     append_blocks(network.chain, 10).rotate_keys()
     client = network.create_client(append_blocks(network.chain, 2).handle_request, lambda _: HttpResponse(502, b""))
     assert next(client.stream_receipts(cursor=Cursor(1))) == BlockEnd(1)
 
 
-def test_bug_521_pruned_trusted_header_needs_the_history_that_verified_it(network: Network) -> None:
+@pytest.mark.bug(521)
+def test_pruned_trusted_header_needs_the_history_that_verified_it(network: Network) -> None:
     network.chain.rotate_keys()
     trusted_header = f"2:{network.chain.append_block().header.compute_hash().hex()}"
     append_blocks(network.chain, 3)
@@ -319,22 +315,44 @@ def test_bug_521_pruned_trusted_header_needs_the_history_that_verified_it(networ
         read_account(forged_chain)
 
 
-def test_bug_1077_outage_hides_no_branch_that_has_retired_the_stored_head(network: Network) -> None:
+@pytest.mark.bug(1077)
+def test_outage_hides_no_branch_that_has_retired_the_stored_head(network: Network) -> None:
+    network.chain.has_accumulator = True
     trusted_header = f"1:{network.chain.append_block([network.chain.sign_transfer()]).header.compute_hash().hex()}"
     network.create_client(network.honest_handler, trusted_header=trusted_header).get_account(0)
-    forked_chain = append_blocks(MockChain(), 4)
-    forked_chain.rotate_keys()
+    forked_chain = MockChain()
+    forked_chain.has_accumulator = True
+    append_blocks(forked_chain, 4).rotate_keys()
     append_blocks(forked_chain, 3)
     outage = HttpResponse(503, b'{"error": {"code": "overloaded", "message": "the archive is unavailable"}}')
 
     def handle_request(request: Request) -> object:
         return outage if request.path == "blocks/1" else forked_chain.handle_request(request)
 
-    with pytest.raises(UnavailableError, match="archive is unavailable"):
+    with pytest.raises(ConflictError):
         network.create_client(handle_request, trusted_header=trusted_header, timeout_s=3).get_account(0)
 
 
-def test_bug_1148_key_rotation_hides_no_fork(network: Network) -> None:
+def test_head_of_former_keys_decides_nothing_while_a_transition_lacks_its_proof(network: Network) -> None:
+    forged_chain = MockChain()
+    network.chain.has_accumulator = forged_chain.has_accumulator = True
+    for chain in (network.chain, forged_chain):
+        append_blocks(chain, 1)
+    network.create_client(network.honest_handler).get_account(0)
+    append_blocks(network.chain, 3).rotate_keys()
+    # With equal blocks, the forged chain's proof would also link the real transition.
+    forged_chain.append_block([forged_chain.sign_transfer()])
+
+    def withhold_proof(request: Request) -> object:
+        return HttpResponse(502, b"") if request.path == "ancestry" else network.honest_handler(request)
+
+    client = network.create_client(append_blocks(forged_chain, 9).handle_request, withhold_proof, timeout_s=5)
+    with pytest.raises(UnavailableError):
+        client.get_account(0)
+
+
+@pytest.mark.bug(1148)
+def test_key_rotation_hides_no_fork(network: Network) -> None:
     network.chain.append_block([network.chain.sign_transfer()])
     network.create_client(network.honest_handler).get_account(0)
     forked_chain = append_blocks(MockChain(), 4)
@@ -343,7 +361,8 @@ def test_bug_1148_key_rotation_hides_no_fork(network: Network) -> None:
         network.create_client(append_blocks(forked_chain, 3).handle_request).get_account(0)
 
 
-def test_bug_1148_discarded_head_of_a_failed_survey_is_no_conflict(network: Network) -> None:
+@pytest.mark.bug(1148)
+def test_discarded_head_of_a_failed_survey_is_no_conflict(network: Network) -> None:
     """The first survey verifies block 6 of former keys, and fails at the comparison of the lower tip."""
     forged_chain, lagging_chain, is_recovered = append_blocks(MockChain(), 6), append_blocks(MockChain(), 1), False
     append_blocks(network.chain, 1).rotate_keys()

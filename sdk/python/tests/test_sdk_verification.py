@@ -1,16 +1,33 @@
 """Certificates, transitions, proofs and input checks, without I/O."""
 
 import os
+import random
+from contextlib import suppress
+from datetime import UTC, datetime
 from pathlib import Path
 from typing import Any
+from uuid import uuid4
 
 import pytest
 from mock_network import ACCOUNT_KEY, OPERATOR_KEY, VALIDATOR_KEYS, MockChain
 
-from qledger import Client, OpenAccount, RotateKey, SecretKey, Transfer, VerificationError, schema, sign_transaction
+from devnet_process import REPOSITORY
+from qledger import (
+    Client,
+    OpenAccount,
+    Payment,
+    RotateKey,
+    SecretKey,
+    Transfer,
+    VerificationError,
+    generate_reference,
+    schema,
+    sign_transaction,
+)
 from qledger.chain import VerifiedChain
 from qledger.commitments import compute_commitment, compute_hash, open_proof
 from qledger.keys import build_message, verify_signature
+from qledger.proofs import AbsenceProof, decode_results
 from qledger.quorum import list_failed_clauses, verify_certificate
 
 
@@ -158,7 +175,7 @@ def test_proof_of_leaf_without_partner() -> None:
 @pytest.mark.parametrize("amount", [1.0, True, "1", -1, 1 << 64])
 def test_ambiguous_amount_is_refused(amount: Any) -> None:
     with pytest.raises(ValueError, match="amount is"):
-        sign_transaction(bytes(32), ACCOUNT_KEY, 0, Transfer(1, amount), 10)
+        sign_transaction(bytes(32), ACCOUNT_KEY, 0, Transfer(1, amount))
 
 
 def test_token_requires_tls_outside_loopback() -> None:
@@ -189,4 +206,60 @@ def test_unusable_new_key_is_not_signed(y_coordinate: int) -> None:
     public_key = y_coordinate.to_bytes(32, "little")
     for action in (OpenAccount(public_key, 1), RotateKey(public_key)):
         with pytest.raises(ValueError, match="small order"):
-            sign_transaction(bytes(32), ACCOUNT_KEY, 0, action, 10)
+            sign_transaction(bytes(32), ACCOUNT_KEY, 0, action)
+
+
+@pytest.mark.parametrize(
+    ("created_at", "message"),
+    [
+        (None, "is no UUIDv7"),
+        (datetime(2020, 1, 1), "time zone"),
+        ("2020-01-01T00:00:00", "time zone"),
+        ("1969-12-31T23:59:59Z", "after 1970"),
+        ("yesterday", "RFC 3339"),
+        (1_600_000_000, "RFC 3339"),
+    ],
+)
+def test_missing_or_ambiguous_creation_time_is_not_signed(created_at: Any, message: str) -> None:
+    with pytest.raises(ValueError, match=message):
+        sign_transaction(bytes(32), ACCOUNT_KEY, 0, Transfer(1, 1), reference=uuid4(), created_at=created_at)
+
+
+def test_creation_time_is_the_given_one_or_that_of_a_uuid_of_version_7() -> None:
+    def get_created_ms(reference: Any, created_at: str | None = None) -> int:
+        return Payment(0, reference, Transfer(1, 1), created_at=created_at).encode_order().created_ms
+
+    # The example of RFC 9562, appendix A.6.
+    example = "017F22E2-79B0-7CC3-98C4-DC0C0C07398F"
+    assert get_created_ms(example) == 1_645_557_742_000
+    assert get_created_ms(example, "1970-01-01T01:00:00.007+01:00") == 7
+    assert get_created_ms(generate_reference(datetime(2022, 2, 22, 19, 22, 22, tzinfo=UTC))) == 1_645_557_742_000
+    with pytest.raises(ValueError, match="is no UUIDv7"):
+        get_created_ms(example.replace("-98", "-D8"))
+
+
+def test_body_equals_the_signing_vector_of_the_api() -> None:
+    options: dict[str, Any] = {"created_at": "2027-01-31T15:00:00Z", "deadline_ms": 1_801_411_200_000}
+    options["reference"] = "00112233445566778899aabbccddeeff"
+    transaction = sign_transaction(b"\x11" * 32, SecretKey(bytes(range(32))), 1, Transfer(2, 500), **options)
+    text = (REPOSITORY / "docs/reference/api.md").read_text()
+    assert all(part.hex() in text for part in (transaction.data[:-64], transaction.data[-64:], transaction.id))
+
+
+def test_damaged_results_are_decoded_or_refused() -> None:
+    chain, generator = MockChain(), random.Random(4)
+    transactions = [chain.sign_transfer(number) for number in range(20)]
+    chain.append_block(transactions[1:], sealed_seconds=range(1))
+    data = chain.answer_orders([transaction.decode_order().compute_key() for transaction in transactions])
+    results = decode_results(chain.chain_id, 20, data)
+    assert results.blocks[0][0] == chain.blocks[1] and results.absences == [(chain.blocks[1], chain.seals[1])]
+    for length in set(range(len(data))) - {data.index(b"QLPF")}:
+        with pytest.raises(VerificationError):
+            decode_results(chain.chain_id, 20, data[:length])
+    for offset in range(len(data)):
+        with suppress(VerificationError):
+            damaged = data[:offset] + generator.randbytes(1) + data[offset + 1 :]
+            results = decode_results(chain.chain_id, 20, damaged)
+            roots = [proof.compute_root() for _, proof in results.blocks]
+            roots += [proof.compute_digest() for _, proof in results.absences if isinstance(proof, AbsenceProof)]
+            assert all(len(root) == 32 for root in roots)

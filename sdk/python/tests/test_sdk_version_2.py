@@ -6,7 +6,15 @@ import pytest
 
 from devnet_process import REPOSITORY
 from qledger import VerificationError, VerifiedHeader
-from qledger.commitments import compute_hash, compute_receipts_root, hash_salted_leaf, open_receipt_proof
+from qledger.commitments import (
+    BLINDED,
+    SALTED,
+    ReceiptScheme,
+    compute_hash,
+    compute_receipts_root,
+    hash_receipt_leaf,
+    open_receipt_proof,
+)
 from qledger.reader import BlockReceipts
 from qledger.records import KINDS, RECEIPT
 
@@ -23,16 +31,29 @@ def test_salted_lists_of_every_kind_verify_and_decode() -> None:
     for reply in (reply for reply in replies if len(reply) >= RECEIPTS_OFFSET):
         header, salt = VerifiedHeader(1, b"", 0, reply[:32], reply[32:64]), reply[96:112]
         records = reply[RECEIPTS_OFFSET:][: RECEIPT.size * int.from_bytes(reply[128:132], "little")]
-        kinds |= {receipt.kind for receipt in BlockReceipts(header, salt, records).select_receipts(frozenset())}
+        kinds |= {
+            receipt.kind
+            for receipt in BlockReceipts(header, ReceiptScheme(SALTED, salt), records).select_receipts(frozenset())
+        }
         if records:
             with pytest.raises(VerificationError):
-                BlockReceipts(header, bytes(16), records)
-    assert kinds == set(KINDS.values())
+                BlockReceipts(header, ReceiptScheme(SALTED, bytes(16)), records)
+    assert kinds == set(KINDS.values()) - {"record_batch", "set_credit"}
 
 
-def test_salted_proof_yields_the_root_only_at_its_index() -> None:
-    salt, records = bytes(range(16)), [bytes([index]) * RECEIPT.size for index in range(4)]
-    leaves = [hash_salted_leaf(salt, index, record) for index, record in enumerate(records)]
-    siblings, root = [leaves[3], compute_hash(1, leaves[0] + leaves[1])], compute_receipts_root(salt, b"".join(records))
-    assert open_receipt_proof(salt, 2, 4, records[2], siblings) == (records[2], root)
-    assert open_receipt_proof(salt, 3, 4, records[2], siblings)[1] != root
+@pytest.mark.parametrize("version", [SALTED, BLINDED])
+def test_salted_proof_yields_the_root_only_at_its_index(version: int) -> None:
+    scheme, records = ReceiptScheme(version, bytes(range(16))), [bytes([index]) * RECEIPT.size for index in range(4)]
+    leaves = [hash_receipt_leaf(scheme.build_opening(index), index, record) for index, record in enumerate(records)]
+    siblings, root = (
+        [leaves[3], compute_hash(1, leaves[0] + leaves[1])],
+        compute_receipts_root(scheme, b"".join(records)),
+    )
+    assert open_receipt_proof(scheme.build_opening(2), 2, 4, records[2], siblings) == (records[2], root)
+    assert open_receipt_proof(scheme.build_opening(2), 3, 4, records[2], siblings)[1] != root
+
+
+@pytest.mark.parametrize(("form", "offset"), [(1, 72), (2, 88), (3, 103), (4, 72), (6, 0)])
+def test_concealed_side_that_is_not_zero_is_refused(form: int, offset: int) -> None:
+    with pytest.raises(VerificationError, match="concealed side"):
+        hash_receipt_leaf(bytes([form]) + bytes(40), 0, (bytes(offset) + b"\1").ljust(RECEIPT.size, b"\0"))

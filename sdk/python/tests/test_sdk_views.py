@@ -4,6 +4,7 @@ import json
 import time
 from collections.abc import Iterator
 from dataclasses import asdict
+from datetime import UTC, datetime, timedelta
 from typing import Any
 from uuid import uuid4
 
@@ -20,7 +21,7 @@ from qledger import (
     Hold,
     JoinMember,
     Leg,
-    Payment,
+    Mismatch,
     Post,
     Receipt,
     Rejected,
@@ -28,7 +29,7 @@ from qledger import (
     Settled,
     Transfer,
     Void,
-    sign_transaction,
+    generate_reference,
 )
 from qledger.devnet import Devnet
 from qledger.views import add_duplicate, build_view
@@ -57,12 +58,12 @@ def test_view_matches_the_vector(case: Any) -> None:
     view = build_view(decode_receipt(case["result"]), related)
     if "duplicate" in case:
         view = add_duplicate(view, decode_receipt(case["duplicate"]), case["is_retry"])
-    assert convert_to_json(asdict(view)) == case["view"]
+    assert convert_to_json(asdict(view)) == {"asset": 0} | case["view"]
 
 
 @pytest.fixture(scope="module")
 def devnet(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Devnet]:
-    with run_devnet(tmp_path_factory.mktemp("sdk") / "net", "--block-interval-ms=100", "--rule-version=2") as devnet:
+    with run_devnet(tmp_path_factory.mktemp("sdk") / "net", "--block-interval-ms=100") as devnet:
         yield devnet
 
 
@@ -107,27 +108,24 @@ def test_view_of_a_hold_follows_its_release(devnet: Devnet, client: Client) -> N
 def test_views_of_a_group_and_of_a_second_signing(devnet: Devnet, client: Client) -> None:
     keys = dict(devnet.open_funded_account(100) for _ in range(2))
     first, second = keys
-    outcome = client.send_group(keys, Group(uuid4(), [Leg(first, 1, 1), Leg(second, 1, 2), Leg(second, 2, 4)]))[1]
+    outcome = client.send_group(
+        keys, Group(generate_reference(), [Leg(first, 1, 1), Leg(second, 1, 2), Leg(second, 2, 4)])
+    )[1]
     assert isinstance(outcome, Settled)
     view = client.get_payment_view(outcome.receipt)
     assert (view.paid, view.payee, [leg.amount for leg in view.legs]) == (6, None, [2, 4])
-    height, reference = client.verified_height, uuid4()
+    reference, created_at = uuid4(), datetime.now(UTC)
     original, duplicate = (
-        sign_transaction(
-            client.chain_id,
-            keys[first],
-            first,
-            Transfer(1, 5),
-            height + lifetime,
-            reference=reference,
-            unused_through=height,
-        )
-        for lifetime in (600, 601)
+        client.sign_transaction(keys[first], first, Transfer(1, 5), reference=reference, created_at=created_at + offset)
+        for offset in (timedelta(), timedelta(seconds=1))
     )
-    assert client.submit_transaction(original) == client.submit_transaction(duplicate)
+    outcomes = client.submit_transactions([original, duplicate])
+    assert {type(outcome) for outcome in outcomes} == {Settled, Mismatch}
+    if isinstance(outcomes[0], Mismatch):
+        original, duplicate = duplicate, original
     view = client.get_transaction_view(duplicate.id)
     assert (view.state, view.paid, view.id) == ("settled", 5, original.id)
-    assert view.duplicate and (view.duplicate.id, view.duplicate.is_retry) == (duplicate.id, True)
+    assert view.duplicate and (view.duplicate.id, view.duplicate.is_retry) == (duplicate.id, False)
 
 
 @pytest.fixture(scope="module")
@@ -138,8 +136,9 @@ def member_account(devnet: Devnet) -> tuple[int, SecretKey]:
     return account, key
 
 
+@pytest.mark.bug(820)
 @pytest.mark.usefixtures("member_account")
-def test_bug_820_entry_amount_is_the_change_of_the_balance(devnet: Devnet, client: Client) -> None:
+def test_entry_amount_is_the_change_of_the_balance(devnet: Devnet, client: Client) -> None:
     (issuer, key), (customer, customer_key) = devnet.open_funded_account(1), devnet.open_funded_account(1)
     run_command(devnet, "membership", "propose", "issuer", str(issuer))
     settle_action(client, customer_key, customer, JoinMember(1))
@@ -149,18 +148,13 @@ def test_bug_820_entry_amount_is_the_change_of_the_balance(devnet: Devnet, clien
         assert [entry.amount for entry in client.iterate_statement(account)][-2:] == expected
 
 
-def test_bug_115_freeze_of_one_direction_is_refused_under_rule_version_2(
+@pytest.mark.bug(115)
+def test_freeze_of_one_direction_keeps_the_other(
     devnet: Devnet, client: Client, member_account: tuple[int, SecretKey]
 ) -> None:
     (bank, key), (customer, customer_key) = member_account, devnet.open_funded_account(1)
     settle_action(client, customer_key, customer, JoinMember(1))
     settle_action(client, key, bank, Freeze(customer, credits=False))
-    payment = Payment(bank, uuid4(), Freeze(customer, debits=None))
-    with pytest.raises(ValueError, match="needs rule version 3"):
-        client.send_payment(key, payment)
-    with pytest.raises(ValueError, match="needs rule version 3"):
-        client.send_payments(key, [payment])
-    with pytest.raises(ValueError, match="needs rule version 3"):
-        client.sign_transaction(key, bank, payment.action)
+    settle_action(client, key, bank, Freeze(customer, debits=None))
     account = client.get_account(customer)
-    assert account.are_debits_frozen and not account.are_credits_frozen
+    assert account.are_debits_frozen and account.are_credits_frozen

@@ -2,7 +2,9 @@
 //!
 //! Every bug is dormant under small transfers between distinct accounts, until its [`Trigger`].
 
+mod bodies;
 pub mod version_2;
+pub mod version_4;
 
 use qledger_types::{AccountId, Action, Height, PublicKey, Reference, TransactionBody};
 

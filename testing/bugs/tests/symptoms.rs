@@ -27,7 +27,11 @@ fn build_block(height: Height, trigger_bodies: &[TransactionBody]) -> Vec<Transa
         TransactionBody::new(from, PublicKey::ZERO, action, Reference::ZERO, 0)
     });
     let build_transaction = |(body, index): (TransactionBody, u128)| Transaction {
-        body: TransactionBody { expiry_height: (height + 9).into(), reference: Reference(index.to_le_bytes()), ..body },
+        body: TransactionBody {
+            expiry_or_creation: (height + 9).into(),
+            reference: Reference(index.to_le_bytes()),
+            ..body
+        },
         signature: Signature::ZERO,
     };
     ordinary.chain(trigger_bodies.iter().copied()).zip(0..).map(build_transaction).collect()

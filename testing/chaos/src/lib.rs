@@ -1,7 +1,9 @@
-//! Fault scenarios on real node processes under load, checked against what clients sent and received (`docs/chaos.md`).
+//! Fault scenarios on real node processes under load, checked against what clients sent and received
+//! (`docs/internals/chaos.md`).
 
 pub mod byzantine;
 pub mod clearing_day;
+pub mod gateway_day;
 pub mod harness;
 pub mod options;
 pub mod random_faults;

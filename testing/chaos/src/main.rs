@@ -6,7 +6,7 @@ use clap::Parser;
 use qledger_chaos::options::Options;
 use qledger_chaos::recorder::command::{RecordOptions, record_history};
 use qledger_chaos::scenarios::SCENARIOS;
-use qledger_chaos::{byzantine, clearing_day, random_faults, runner, two_gateways};
+use qledger_chaos::{byzantine, clearing_day, gateway_day, random_faults, runner, two_gateways};
 
 const RECORDED_SCENARIOS: &[random_faults::RecordedScenario] =
     &[random_faults::SCENARIO, two_gateways::SCENARIO, clearing_day::SCENARIO];
@@ -49,8 +49,10 @@ fn run_command(command: Command) -> Result<ExitCode> {
                 }
             }
             RECORDED_SCENARIOS.iter().for_each(|scenario| println!("{:<22}{}", scenario.name, scenario.description));
+            println!("{:<22}{}", gateway_day::NAME, gateway_day::DESCRIPTION);
         }
         Command::Record(options) => record_history(options)?,
+        Command::Run { name, options } if name == gateway_day::NAME => return gateway_day::run_scenario(&options),
         Command::Run { name, options } => {
             if let Some(scenario) = RECORDED_SCENARIOS.iter().find(|scenario| scenario.name == name) {
                 return random_faults::run_scenario(scenario, &options);

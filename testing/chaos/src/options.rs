@@ -11,6 +11,9 @@ pub struct Options {
     /// Use the shortest durations, as CI does
     #[arg(long)]
     pub short: bool,
+    /// Only report the times that have a goal, for a machine that also runs other work
+    #[arg(long)]
+    pub ignore_speed_goals: bool,
     /// A case from `qledger-chaos list`, or `all` [default: the first]
     #[arg(long)]
     pub case: Option<String>,
@@ -23,6 +26,9 @@ pub struct Options {
     /// Transfers per second [default: set by the scenario]
     #[arg(long, value_parser = clap::value_parser!(u64).range(1..=10_000_000))]
     pub rate: Option<u64>,
+    /// The number of orders in `gateway-day` [default: 1,000,000, or 2,000 with --short]
+    #[arg(long, value_parser = clap::value_parser!(u64).range(1000..=1_000_000))]
+    pub orders: Option<u64>,
     /// How long the fault lasts [default: set by the scenario]
     #[arg(long, value_parser = clap::value_parser!(u64).range(1..=86_400))]
     pub seconds: Option<u64>,

@@ -24,15 +24,17 @@ pub const SCENARIO: RecordedScenario = RecordedScenario {
     default_rate: 300,
     required_counter: "orders_paid_once",
     build_rules: |block_interval_ms| {
-        Some(Rules { max_lifetime_ms: PAYMENT_WINDOW_MS.max(16 * block_interval_ms), ..Rules::default() })
+        Some(Rules { max_lifetime_ms: compute_lifetime_ms(block_interval_ms), ..Rules::default() })
     },
     configure_nodes: |_| Ok(()),
     run: run_gateways,
 };
 
-/// Much shorter than a run, so that most repeats come after consensus has forgotten the payment id.
-const PAYMENT_WINDOW_MS: u32 = 16_000;
+/// Much shorter than a run, so that most repeats come after the floor has passed their order, and a fault can expire one.
+const LIFETIME_MS: u32 = 16_000;
 const CHUNK_COUNT: usize = 500;
+/// One chunk in this many is a lifetime old when it becomes due, so its first attempt races with the floor.
+const LATE_CHUNK_PERIOD: usize = 10;
 const CHUNK_CONCURRENCY: usize = 16;
 const SENDER_COUNT: u32 = 60;
 const RETRY_DELAY: Duration = Duration::from_millis(300);
@@ -44,6 +46,19 @@ struct Orders {
     chunks: Vec<Vec<Payment>>,
     started_at: Instant,
     chunk_interval: Duration,
+    lifetime_ms: u64,
+}
+
+impl Orders {
+    /// The order that replaces `payment` once `attempt` earlier ones have a proof of absence. Both gateways derive it.
+    fn build_attempt(&self, payment: &Payment, attempt: u16) -> Payment {
+        let mut order = Payment {
+            created_at_ms: payment.created_at_ms.map(|time_ms| time_ms + u64::from(attempt) * self.lifetime_ms),
+            ..*payment
+        };
+        order.id.reference.0[1..3].copy_from_slice(&attempt.to_le_bytes());
+        order
+    }
 }
 
 struct Gateway {
@@ -56,50 +71,70 @@ struct Gateway {
     faults: CancellationToken,
 }
 
+fn compute_lifetime_ms(block_interval_ms: u32) -> u32 {
+    LIFETIME_MS.max(16 * block_interval_ms)
+}
+
 fn create_orders(recorder: &Recorder, options: &Options) -> Result<Orders> {
     let (mut random, chunk_size) = (Random::seed_from_u64(options.seed), if options.short { 4 } else { 2000 });
     let (mut chunks, mut encoded) = (vec![Vec::new(); CHUNK_COUNT], Vec::new());
+    let chunk_interval = options.get_fault_duration(120, 40) / CHUNK_COUNT as u32;
+    let start_time = std::time::SystemTime::UNIX_EPOCH.elapsed()?;
+    let lifetime_ms = compute_lifetime_ms(options.block_interval_ms).into();
     for order_index in 0..CHUNK_COUNT * chunk_size {
         let chunk_index = order_index / chunk_size;
         let (from, to) = (chunk_index as u32 % SENDER_COUNT, random.random_range(SENDER_COUNT..options.accounts));
         let amount: u64 = random.random_range(1..1000);
         let reference = Reference(((order_index as u128) << 64 | 2).to_le_bytes());
         encoded.extend([&reference.0[..], &from.to_le_bytes(), &to.to_le_bytes(), &amount.to_le_bytes()].concat());
-        // Half of the orders carry their creation height.
-        let unused_through = chunk_index.is_multiple_of(2).then(|| recorder.get_height());
+        let age_ms = if chunk_index.is_multiple_of(LATE_CHUNK_PERIOD) { lifetime_ms } else { 0 };
+        let created_at_ms = Some((start_time + chunk_interval * chunk_index as u32).as_millis() as u64 - age_ms);
         let payment = Payment::new(from, reference, Action::Transfer { to, amount });
-        chunks[chunk_index].push(Payment { unused_through, ..payment });
+        chunks[chunk_index].push(Payment { created_at_ms, ..payment });
     }
     recorder.log_record("orders", json!({}), &encoded)?;
-    let chunk_interval = options.get_fault_duration(120, 40) / CHUNK_COUNT as u32;
-    Ok(Orders { chunks, started_at: Instant::now(), chunk_interval })
+    Ok(Orders { chunks, started_at: Instant::now(), chunk_interval, lifetime_ms })
 }
 
 fn get_test_key(account: AccountId) -> Arc<dyn SigningKey> {
     Arc::new(TestKey::new(account))
 }
 
-/// The layout of a batch result (`docs/api.md`): 1 is settled, 4 is unknown, and 2 is any claim that it was not paid.
-fn encode_outcome(outcome: &TransactionOutcome) -> Vec<u8> {
-    let (code, index, height): (u32, u32, u64) = match outcome {
+/// The layout of a batch result (`docs/reference/api.md`), with `attempt` in its padding. 1 is settled, 3 is expired,
+/// 4 is unknown, and 2 is any other claim that it was not paid.
+fn encode_outcome((outcome, attempt): (&TransactionOutcome, &u16)) -> Vec<u8> {
+    let (code, index, height): (u16, u32, u64) = match outcome {
+        TransactionOutcome::Expired => (3, 0, 0),
         TransactionOutcome::Executed(receipt) if outcome.is_settled() => (1, receipt.index, receipt.height),
         TransactionOutcome::Unknown { .. } => (4, 0, 0),
         _ => (2, 0, 0),
     };
-    [&code.to_le_bytes()[..], &index.to_le_bytes(), &height.to_le_bytes()].concat()
+    [&code.to_le_bytes()[..], &attempt.to_le_bytes(), &index.to_le_bytes(), &height.to_le_bytes()].concat()
 }
 
 impl Gateway {
     async fn pay_chunk(&self, client: &Client, chunk_index: usize) -> Result<()> {
         let payments = &self.orders.chunks[chunk_index];
         sleep_until(self.orders.started_at + self.orders.chunk_interval * chunk_index as u32).await;
+        let mut attempts = vec![0; payments.len()];
         loop {
-            let outcomes = client.send_payments(payments, &get_test_key).await;
+            let orders =
+                payments.iter().zip(&attempts).map(|(payment, attempt)| self.orders.build_attempt(payment, *attempt));
+            let outcomes = client.send_payments(&Vec::from_iter(orders), &get_test_key).await;
             let unsettled = outcomes.iter().find(|outcome| !outcome.is_settled()).map(|outcome| format!("{outcome:?}"));
             let fields =
                 json!({"gateway": self.index, "first_order": chunk_index * payments.len(), "error": unsettled});
-            self.recorder.log_record("outcomes", fields, &Vec::from_iter(outcomes.iter().flat_map(encode_outcome)))?;
-            if !outcomes.iter().any(|outcome| matches!(outcome, TransactionOutcome::Unknown { .. })) {
+            let encoded = Vec::from_iter(outcomes.iter().zip(&attempts).flat_map(encode_outcome));
+            self.recorder.log_record("outcomes", fields, &encoded)?;
+            let is_expired = |outcome: &TransactionOutcome| matches!(outcome, TransactionOutcome::Expired);
+            attempts
+                .iter_mut()
+                .zip(&outcomes)
+                .for_each(|(attempt, outcome)| *attempt += u16::from(is_expired(outcome)));
+            if !outcomes
+                .iter()
+                .any(|outcome| is_expired(outcome) || matches!(outcome, TransactionOutcome::Unknown { .. }))
+            {
                 return Ok(());
             }
             sleep(RETRY_DELAY).await;

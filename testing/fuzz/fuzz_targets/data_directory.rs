@@ -58,8 +58,7 @@ fn check_ledger(ledger: &Ledger) {
         assert!(ledger.get_block(height).unwrap().is_none_or(|block| block == expected.finalized));
         let receipts = CHAIN.get_receipts(height);
         assert!(ledger.read_receipts(height, 0..3).unwrap().is_none_or(|stored| stored == receipts));
-        let (_, outcomes) = ledger.find_outcomes(&[receipts[0].id]).unwrap();
-        match &outcomes[0] {
+        match ledger.find_transaction(&receipts[0].id).unwrap().1 {
             Outcome::Unknown if ledger.get_block(height).unwrap().is_none() => {}
             Outcome::Executed(located) => assert_eq!((located.height, located.receipt), (height, receipts[0])),
             outcome => panic!("a receipt of height {height} reads as {outcome:?}"),

@@ -139,7 +139,7 @@ fn sign_operation(operation: &mut Operation) {
             *rotation = sign_as_operator(&rotation.content)
         }
         Operation::Rejoin(rejoin) => *rejoin = sign_as_operator(&rejoin.content),
-        Operation::Change(_) => {}
+        Operation::Change(_) | Operation::Restart(_) | Operation::Activation(_) => {}
     }
 }
 

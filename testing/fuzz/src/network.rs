@@ -87,6 +87,7 @@ impl Network {
                 operations: Vec::new(),
                 proposals: Vec::new(),
                 fork: None,
+                restart: None,
                 nonce: 0,
                 secret: Hash::ZERO,
             };

@@ -1,1 +1,1 @@
-"""Checks a recorded client history against docs/promises.md. It is written from spec/ and docs/ alone."""
+"""Checks a recorded client history against docs/internals/promises.md. It is written from spec/ and docs/ alone."""

@@ -19,7 +19,8 @@ UNREADABLE_HISTORY_STATUS = 3
 def run_command() -> int:
     parser = argparse.ArgumentParser(
         prog="python3 -m qledger_history",
-        description="Check a history against docs/promises.md. Exit status: 0 passed, 1 violation, 3 unreadable.",
+        description="Check a history against docs/internals/promises.md. "
+        "Exit status: 0 passed, 1 violation, 3 unreadable.",
     )
     parser.add_argument("directory", type=Path, help="written by `qledger-chaos record` or `run random-faults`")
     parser.add_argument("--json", action="store_true", help="print the report as one JSON object")

@@ -6,7 +6,9 @@ from dataclasses import dataclass, field
 import numpy as np
 
 from qledger_model.records import NO_ACCOUNT
-from qledger_model.version2.records import Member, Settings
+from qledger_model.version2.records import Member
+from qledger_model.version2.records import Settings as Version2Settings
+from qledger_model.version4.records import RULE_VERSION, Settings
 
 from .certificates import build_genesis_membership, find_certificate_defect
 from .encoding import hash_body_without_operations, hash_structure
@@ -27,17 +29,22 @@ class Block:
     salt: bytes = b""
 
 
-def build_settings(membership: Json) -> Settings | None:
-    """V10. Return None under rule version 1."""
+def build_settings(membership: Json, elapsed_ms: int) -> Version2Settings | Settings | None:
+    """V10, V38 and V56, for a block that is `elapsed_ms` after its parent. Return None under rule version 1."""
     if not (rules := membership.get("rules")):
         return None
 
     def get_authority(account_id: int | None) -> int:
         return NO_ACCOUNT if account_id is None else account_id
 
-    max_lifetime = -(-rules["max_lifetime_ms"] // membership["parameters"]["block_interval_ms"])
+    interval_ms, lifetime_ms = membership["parameters"]["block_interval_ms"], rules["max_lifetime_ms"]
     members = tuple(Member(get_authority(member["account"]), member["account_quota"]) for member in rules["members"])
-    return Settings(max_lifetime, rules["hold_quota"], get_authority(rules["issuer"]), members, rules["version"])
+    hold_quota, issuer = rules["hold_quota"], get_authority(rules["issuer"])
+    if rules["version"] < RULE_VERSION:
+        return Version2Settings(-(-lifetime_ms // interval_ms), hold_quota, issuer, members, rules["version"])
+    issuers = (issuer, *(get_authority(asset["issuer"]) for asset in rules.get("assets", [])[1:]))
+    window = lifetime_ms, min(elapsed_ms, max(4 * interval_ms, 1000)) * 5 // 4, rules["window_limit"]
+    return Settings(*window, hold_quota, issuers, members, int(rules.get("is_perimeter_closed", False)))
 
 
 @dataclass
@@ -47,14 +54,13 @@ class Chain:
     blocks: list[Block]
     memberships: list[Json]
 
-    def __post_init__(self) -> None:
-        self._settings_by_epoch = [build_settings(membership) for membership in self.memberships]
-
-    def get_settings(self, height: int) -> Settings | None:
+    def get_settings(self, height: int) -> Version2Settings | Settings | None:
         """The settings of the block at `height`, which is at least 1. Above the chain, the latest ones."""
-        last_epoch = len(self.memberships) - 1
-        epoch = self.blocks[height].view["header"]["membership_epoch"] if height < len(self.blocks) else last_epoch
-        return self._settings_by_epoch[min(int(epoch), last_epoch)]
+        if height >= len(self.blocks):
+            return build_settings(self.memberships[-1], 0)
+        view, parent = self.blocks[height].view, self.blocks[height - 1].view
+        membership = self.memberships[min(view["header"]["membership_epoch"], len(self.memberships) - 1)]
+        return build_settings(membership, view["time_ms"] - parent["time_ms"])
 
     def get_height(self) -> int:
         return len(self.blocks) - 1

@@ -3,16 +3,29 @@
 import json
 from collections import defaultdict
 
-from qledger_model.version2.state import State
+from qledger_model.version4.banking import get_entry_count
+from qledger_model.version4.state import State
 
 from .chain import Chain
 from .derived_state import KeyChanges, derive_state, get_genesis_accounts
 from .documents import CAUSE_NAMES, find_receipt, is_entry_correct
 from .history import Exchange, History, Json
 from .report import Report
+from .window import WindowTimeline
 
 # Each member's statement must have these kinds, and a release by each cause.
-EXPECTED_KINDS = {"transfer", "open_member_account", "freeze", "replace_key", "fund", "defund", "hold", "post", "leg"}
+EXPECTED_KINDS = {
+    "transfer",
+    "open_member_account",
+    "freeze",
+    "replace_key",
+    "fund",
+    "defund",
+    "hold",
+    "post",
+    "leg",
+    "set_credit",
+}
 
 # Rows by member and by `opening`, `closing`, `holds` or `statement`.
 Exports = dict[int, dict[str, list[Json]]]
@@ -63,7 +76,7 @@ def check_balances(state: State, member: int, rows: list[Json], report: Report) 
             account_id,
             account.balance,
             sum(hold.amount for hold in holds if hold.sender == account_id),
-            account.entry_count,
+            get_entry_count(account),
         )
         for account_id, account in enumerate(state.accounts)
         if account.member == member
@@ -108,20 +121,29 @@ def check_supply(history: History, state: State, exports: Exports, report: Repor
     )
     other_balances = sum(account.balance for account in state.accounts if not account.member)
     genesis_supply, held_amount = int(get_genesis_accounts(history)["balance"].sum()), sum_field(holds, "amount")
+    # Amounts of different assets are added only to compare two sums over the same accounts.
+    supply = sum(state.supplies.values())
     totals = {
-        "closing balances, open holds and other accounts": sum_field(closing, "balance") + held_amount + other_balances,
-        "genesis, funding and defunding": genesis_supply + sum_changes(entries, "fund", "defund"),
-        **{exchange.describe(): int(exchange.parse_json()["supply"]) for exchange in list_reads(history, "supply")},
+        "closing balances, open holds and other accounts": (
+            sum_field(closing, "balance") + held_amount + other_balances,
+            supply,
+        ),
+        "genesis, funding and credit": (genesis_supply + sum_changes(entries, "fund", "defund", "set_credit"), supply),
     }
-    for name, total in totals.items():
-        if total != state.supply:
-            report.add_violation(
-                "supply", f"{name}: {total}, but the supply at height {state.height} is {state.supply}"
-            )
+    for exchange in list_reads(history, "supply"):
+        totals[exchange.describe()] = int(exchange.parse_json()["supply"]), state.supply
+    for exchange in list_reads(history, "assets"):
+        for view in exchange.parse_json()["assets"]:
+            totals[f"{exchange.describe()}, asset {view['id']}"] = int(view["supply"]), state.supplies[view["id"]]
+    for name, (total, expected) in totals.items():
+        if total != expected:
+            report.add_violation("supply", f"{name}: {total}, but the supply at height {state.height} is {expected}")
     report.summary.update(supply=state.supply, open_hold_amount=held_amount)
 
 
-def check_clearing_day(history: History, chain: Chain, key_changes: KeyChanges, report: Report) -> None:
+def check_clearing_day(
+    history: History, chain: Chain, window: WindowTimeline, key_changes: KeyChanges, report: Report
+) -> None:
     heights = [check_height_lookup(chain, exchange, report) for exchange in list_reads(history, "height")]
     if not heights:
         return
@@ -129,8 +151,8 @@ def check_clearing_day(history: History, chain: Chain, key_changes: KeyChanges, 
     for member, rows in exports.items():
         reconcile_member(chain, member, rows, report)
     for name, height in (("opening", min(heights)), ("closing", max(heights))):
-        state = derive_state(history, chain, key_changes, height)
-        # V21: the certified root commits to the supply and to every balance and hold.
+        state = derive_state(history, chain, window, key_changes, height)
+        # V47: the certified root commits to the supply and to every balance and hold.
         if not isinstance(state, State) or state.compute_root().hex() != chain.blocks[height].view["state_root"]:
             report.add_violation("supply", f"the state_root of height {height} does not commit to the derived state")
             return

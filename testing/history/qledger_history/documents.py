@@ -4,28 +4,36 @@ from hashlib import sha256
 
 from qledger_model.commitments import compute_leaf
 from qledger_model.records import NO_ACCOUNT, Status, encode_u64
-from qledger_model.version2.records import DEBITS_FROZEN, RELEASE_KIND, Account, Kind, Receipt, encode_u32
+from qledger_model.version2.records import ADMITTED, DEBITS_FROZEN, RELEASE_KIND, Account, Kind, Receipt, encode_u32
+from qledger_model.version4.banking import get_asset, get_entry_count
+from qledger_model.version4.records import RECORD_BATCH, RULE_VERSION, SET_CREDIT
 
 from .chain import Chain
 from .derived_state import KeyChanges
 from .heights import Answer, HeightTimeline, get_min_height, is_linearizable_read
-from .history import Exchange, History, Json, decode_receipt
+from .history import RESULT_LIST_PATHS, Exchange, History, Json, decode_receipt
 from .payments import PaymentIndex
 from .report import Report
 
 GROUP_SIZE = 8
 ACCOUNT_BYTES = 48
-KIND_NAMES = {**{kind.value: kind.name.lower() for kind in Kind}, RELEASE_KIND: "release"}
+KIND_NAMES = {
+    **{kind.value: kind.name.lower() for kind in Kind},
+    RELEASE_KIND: "release",
+    RECORD_BATCH: "record_batch",
+    SET_CREDIT: "set_credit",
+}
 CAUSE_NAMES = {1: "post", 2: "void", 3: "expiry"}
 # V15 and V16, by kind: the sign with which `amount` changes the balances of `from` and `to`.
 BALANCE_SIGNS: dict[int, tuple[int, int]] = {
     **dict.fromkeys([Kind.TRANSFER, Kind.OPEN_ACCOUNT, Kind.POST, Kind.LEG], (-1, 1)),
     Kind.FUND: (0, 1),
     Kind.DEFUND: (0, -1),
+    SET_CREDIT: (0, 1),
     Kind.HOLD: (-1, 0),
     RELEASE_KIND: (1, 0),
 }
-# The errors of docs/api.md that the recorder's well-formed requests may get.
+# The errors of docs/reference/api.md that the recorder's well-formed requests may get.
 ERROR_CODES = {
     404: {"not_found"},
     408: {"request_timeout"},
@@ -41,12 +49,16 @@ def has_fields(view: Json, expected: Json) -> bool:
 
 
 def compute_proof_root(tag: int, proof: Json, index: int, record: bytes) -> bytes | None:
-    """E14, E15 and V22. Return None unless the proof's group holds `record` at `index`."""
+    """E14, E15, V22 and V64, with no side concealed. Return None unless the proof's group holds `record` at `index`."""
     group, group_size = bytes.fromhex(proof["group"]), GROUP_SIZE
     digest, siblings = compute_leaf([group]), [bytes.fromhex(sibling) for sibling in reversed(proof["siblings"])]
     if salt := proof.get("salt"):
         balances_digest = sha256(b"\x0d" + bytes.fromhex(salt) + encode_u32(index) + group[72:]).digest()
         tag, group_size, digest = 0x0E, 1, compute_leaf([group[:72], balances_digest])
+    elif opening := bytes.fromhex(proof.get("opening", "")):
+        sides = opening[1:17] + group[72:88], opening[21:37] + group[88:]
+        digests = [sha256(b"\x44" + side).digest()[:20] for side in sides]
+        tag, group_size, digest = 0x0E, 1, compute_leaf([group[:72], *digests])
     if not group.startswith(record, index % group_size * len(record)):
         return None
     position, width = index // group_size, -(-proof["record_count"] // group_size)
@@ -76,7 +88,9 @@ def build_account_view(account_id: int, account: Account) -> Json:
         "id": account_id,
         "key": account.key.hex(),
         "balance": str(account.balance),
-        "entry_count": account.entry_count,
+        "entry_count": get_entry_count(account),
+        "asset": get_asset(account) or None,
+        "is_admitted": bool(account.attributes & ADMITTED) if account.member else None,
         "member": account.member or None,
         "frozen": build_frozen_view(frozen_flags) if frozen_flags else None,
     }
@@ -97,9 +111,15 @@ def build_receipt_view(receipt: Receipt) -> Json:
         "to_balance": str(receipt.recipient_balance),
         "to_entry_count": receipt.recipient_entry_count,
         "unique": bool(receipt.is_unique) or None,
+        "created_ms": int.from_bytes(receipt.transaction_id[:8], "big") if receipt.is_unique == RULE_VERSION else None,
         "member": receipt.detail if receipt.kind in (Kind.OPEN_MEMBER_ACCOUNT, Kind.JOIN_MEMBER) else None,
         "frozen": build_frozen_view(receipt.detail) if receipt.kind == Kind.FREEZE else None,
         "cause": CAUSE_NAMES.get(receipt.detail) if receipt.kind == RELEASE_KIND else None,
+        "asset": receipt.asset or None,
+        **{
+            name: (receipt.kind, receipt.detail) == (kind, 1) or None
+            for name, kind in (("is_return", Kind.TRANSFER), ("is_net", Kind.LEG), ("is_repayment", SET_CREDIT))
+        },
     }
 
 
@@ -117,7 +137,7 @@ def check_receipt(chain: Chain, exchange: Exchange, answer: Json, report: Report
 
 def check_payment(history: History, chain: Chain, payments: PaymentIndex, exchange: Exchange, report: Report) -> None:
     view, (_, sender, _, reference) = exchange.parse_json(), exchange.split_path()
-    consumption = payments.find_consumption(int(sender), bytes.fromhex(reference))
+    consumption = payments.find_consumption(int(sender), bytes.fromhex(reference), view["height"])
     if receipt := view["receipt"]:
         check_receipt(chain, exchange, view, report)
         is_correct = consumption is not None and consumption[:2] == (receipt["height"], receipt["index"])
@@ -133,7 +153,7 @@ def check_payment(history: History, chain: Chain, payments: PaymentIndex, exchan
 def check_account_proof(chain: Chain, exchange: Exchange, view: Json, report: Report) -> None:
     root: bytes | str | None = None
     if proof := view.get("proof"):
-        # The view omits two bits of the attributes, so the record comes from the proof.
+        # The view omits some bits, so the record comes from the proof.
         record = bytes.fromhex(proof["accounts"]["group"])[view["id"] % GROUP_SIZE * ACCOUNT_BYTES :][:ACCOUNT_BYTES]
         if has_fields(view, build_account_view(view["id"], Account.decode(record))):
             root = compute_proof_root(0x02, proof["accounts"], view["id"], record)
@@ -151,6 +171,7 @@ def build_entry_view(receipt: Receipt, account_id: int) -> Json:
     view, is_recipient = build_receipt_view(receipt), receipt.sender != account_id
     own, other = ("to", "from") if is_recipient else ("from", "to")
     change = BALANCE_SIGNS.get(receipt.kind, (0, 0))[is_recipient] * receipt.amount
+    change = -change if view["is_repayment"] else change
     entry = {name: view[name] for name in ("id", "reference", "kind")}
     entry |= {"entry": view[f"{own}_entry_count"], "balance": view[f"{own}_balance"]}
     entry |= {"amount": str(abs(change)), "counterparty": view[other]}
@@ -211,9 +232,7 @@ def check_documents(
                 pass
             case _ if height > chain.get_height():
                 report.add_violation("durability", f"{exchange.describe()}: height {height} is not in the final chain")
-            case ["transactions", "batch"]:
-                pass
-            case ["transactions"] if exchange.status != 200:
+            case path if path in RESULT_LIST_PATHS:
                 pass
             case ["transactions", *_] if (answer := exchange.parse_json())["receipt"]:
                 check_receipt(chain, exchange, answer, report)
@@ -221,5 +240,8 @@ def check_documents(
                 check_account_proof(chain, exchange, exchange.parse_json(), report)
             case ["accounts", _, "statement"]:
                 check_statement(history, chain, exchange, exchange.parse_json(), report)
+            case ["accounts", _, "payments", _] if exchange.get_parameter("created_ms"):
+                if (answer := exchange.parse_json())["receipt"]:
+                    check_receipt(chain, exchange, answer, report)
             case ["accounts", _, "payments", _]:
                 check_payment(history, chain, payments, exchange, report)

@@ -16,10 +16,13 @@ STRUCTURES = {
     "Validator": "entry:ValidatorEntry declaration_sequence:u64 former_keys:[hex] rotation_count:u64"
     " has_double_proposal:u8 has_double_vote:u8 pardoned_height:u64",
     "Membership": "epoch:u64 change_count:u64 parameters:Parameters implementations:[string] validators:[Validator]",
-    "Rules": "version:u16 max_lifetime_ms:u32 window_limit:u64 hold_quota:u32 issuer:u32? members:[Member]",
+    "Rules": "version:u16 max_lifetime_ms:u32 window_limit:u64 hold_quota:u32 issuer:u32?",
+    "RulesExtension": "assets:[Asset] is_perimeter_closed:u8",
+    "Asset": "code:string scale:u8 issuer:u32?",
     "Member": "name:string account:u32? account_quota:u32",
     "Header": "version:u16 height:u64 round:u32 time_ms:u64 parent_hash:hex parent_result:Result body_hash:hex"
     " membership_epoch:u64 next_membership_hash:hex next_progress_hash:hex",
+    "AncestorRoot": "first_height:u64 root:hex",
     "Result": "state_root:hex receipts_root:hex write_set_digest:hex",
     "LaneCut": "lane:u16 tip:LaneTip",
     "LaneTip": "sequence:u64 hash:hex",
@@ -47,11 +50,23 @@ def encode_value(type_name: str, value: Any) -> bytes:
     return int(value).to_bytes(int(type_name[1:]) // 8, "little")
 
 
+def encode_rules(rules: Any) -> bytes:
+    """Bit 31 of the members' length is set if the assets and the perimeter follow them."""
+    members = bytearray(encode_value("[Member]", rules["members"]))
+    if rules.get("assets") or rules.get("is_perimeter_closed"):
+        members[3] |= 0x80
+        members += encode_value("RulesExtension", {"assets": [], "is_perimeter_closed": False} | rules)
+    return encode_value("Rules", rules) + members
+
+
 def hash_structure(type_name: str, value: Any) -> str:
-    rules = encode_value("Rules", value["rules"]) if value.get("rules") else b""
+    rules = encode_rules(value["rules"]) if value.get("rules") else b""
     if rules and type_name == "Membership":
         value = {**value, "epoch": value["epoch"] | 1 << 63}
-    return sha256(bytes([HASH_TAGS[type_name]]) + encode_value(type_name, value) + rules).hexdigest()
+    ancestors = encode_value("AncestorRoot", value["ancestors"]) if value.get("ancestors") else b""
+    if ancestors:
+        value = {**value, "membership_epoch": value["membership_epoch"] | 1 << 62}
+    return sha256(bytes([HASH_TAGS[type_name]]) + encode_value(type_name, value) + rules + ancestors).hexdigest()
 
 
 def hash_body_without_operations(body: Any) -> str:

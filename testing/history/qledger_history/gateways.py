@@ -12,19 +12,24 @@ from .results import RESULT, Outcome
 
 ORDER = np.dtype([("reference", "V16"), ("from", "<u4"), ("to", "<u4"), ("amount", "<u8")])
 GATEWAY_COUNT = 2
+# Bytes 1 and 2 of a reference: the number of earlier orders for the same debt, which have expired.
+ATTEMPT_MASK = np.uint64(0xFFFF00)
 
 
 def find_settlements(chain: Chain, orders: Array, report: Report) -> Array:
-    """Return each order's result. Every settled receipt with its reference counts, unique or not."""
+    """Return each order's result, with its attempt in `padding`. Every settled receipt of any attempt counts."""
     results, settled_counts = np.zeros(len(orders), RESULT), np.zeros(len(orders), int)
+    order_prefixes = orders["reference"].copy().view("<u8")[::2]
     for height, block in enumerate(chain.blocks):
         # Bytes 8 to 15 of an order's reference are its index.
-        rows = block.receipts["reference"].copy().view("<u8")[1::2] % len(orders)
-        is_order = block.receipts["reference"] == orders["reference"][rows]
+        prefixes, indexes = block.receipts["reference"].copy().view("<u8").reshape(-1, 2).T
+        rows = indexes % len(orders)
+        is_order = (prefixes & ~ATTEMPT_MASK == order_prefixes[rows]) & (rows == indexes)
         is_order &= block.receipts["status"] == Status.SETTLED
         rows, receipts = rows[is_order], block.receipts[is_order]
         np.add.at(settled_counts, rows, 1)
         results["outcome"][rows], results["height"][rows] = Outcome.SETTLED, height
+        results["padding"][rows] = (prefixes[is_order] & ATTEMPT_MASK) >> np.uint64(8)
         results["index"][rows] = np.flatnonzero(is_order)
         differs = [receipts[name] != orders[name][rows] for name in ("from", "to", "amount")]
         for row in rows[np.any([*differs, receipts["kind"] != Kind.TRANSFER], axis=0)]:
@@ -43,8 +48,13 @@ def check_gateways(history: History, chain: Chain, report: Report) -> None:
             outcomes = np.frombuffer(body, RESULT)
             rows = fields["first_order"] + np.arange(len(outcomes))
             is_known = outcomes["outcome"] != Outcome.UNKNOWN
-            is_decided[fields["gateway"], rows] |= is_known
-            for offset in np.flatnonzero(is_known & (outcomes != expected[rows])):
+            is_expired = outcomes["outcome"] == Outcome.EXPIRED
+            is_decided[fields["gateway"], rows] |= is_known & ~is_expired
+            is_correct = np.where(
+                is_expired, outcomes["padding"] < expected["padding"][rows], outcomes == expected[rows]
+            )
+            report.summary["gateway_expiries"] += int(is_expired.sum())
+            for offset in np.flatnonzero(is_known & ~is_correct):
                 detail = f"{fields}: order {rows[offset]} has {outcomes[offset]}, expected {expected[rows[offset]]}"
                 report.add_violation("order_outcome", detail)
             report.summary["gateway_outcomes"] += int(is_known.sum())

@@ -5,7 +5,7 @@ from itertools import accumulate
 from typing import NamedTuple
 
 from .chain import Chain
-from .history import LIST_HEADER, Exchange, History
+from .history import LIST_HEADER, RESULT_LIST_PATHS, Exchange, History
 from .report import Report
 
 # A node may finalize a block that its peers have only precommitted. If it then loses its disk, or if it is the only
@@ -60,7 +60,7 @@ def list_answers(history: History, chain: Chain, report: Report) -> list[Answer]
         if exchange.status != 200:
             continue
         match exchange.split_path():
-            case ["transactions", "batch"]:
+            case path if path in RESULT_LIST_PATHS:
                 answers.append(Answer(exchange, LIST_HEADER.unpack_from(exchange.body)[4]))
             case ["status"]:
                 check_status(history, chain, exchange, report)

@@ -11,21 +11,24 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from qledger_model.version2.records import RECEIPT_LAYOUT, Receipt
+from qledger_model.version2.records import Receipt
 
-HISTORY_VERSION = 3
+HISTORY_VERSION = 4
+MAX_HOST_CLOCK_OFFSET_MS = 100
 FRAME_HEADER = struct.Struct("<II")
 LIST_HEADER = struct.Struct("<4sHHQQ32s")
+RESULT_LIST_PATHS = (["transactions", "batch"], ["orders", "lookup"])
 
 Json = dict[str, Any]
 Array = NDArray[Any]
 
 # E4 and E5.
 TRANSACTION = np.dtype([("body", "V112"), ("signature", "V64")])
-# E12 and V19. `hash_prefix` and `hash_suffix` are the transaction hash.
+# E12 and V19. `id_prefix` is `created_ms`, or before version 4 the expiry height.
+# `hash_prefix` and `hash_suffix` are the transaction hash.
 RECEIPT = np.dtype(
     [
-        *[("expiry", ">u8"), ("hash_prefix", "<u8"), ("hash_suffix", "V16"), ("reference", "V16")],
+        *[("id_prefix", ">u8"), ("hash_prefix", "<u8"), ("hash_suffix", "V16"), ("reference", "V16")],
         *[("kind", "u1"), ("status", "u1"), ("is_unique", "u1"), ("padding", "V5")],
         *[("from", "<u4"), ("to", "<u4"), ("amount", "<u8")],
         *[("from_balance", "<u8"), ("from_entry_count", "<u8"), ("to_balance", "<u8"), ("to_entry_count", "<u8")],
@@ -85,6 +88,7 @@ class Exchange:
     transactions: list[list[int]] | None = None
     receipts_offset: int | None = None
     error: str | None = None
+    orders: list[list[int]] | None = None
 
     def split_path(self) -> list[str]:
         """The path's segments after /v1."""
@@ -121,7 +125,10 @@ class History:
     commands: list[Command]
     records: list[Record]
     final_height: int
-    version: int
+    # The Unix time at which `time_us` is 0.
+    start_ms: int
+    # How far a node's clock may be from the recorder's, in a history with a fault log.
+    max_clock_offset_ms: int = 0
 
     def list_records(self, name: str) -> list[Record]:
         return [record for record in self.records if record.name == name]
@@ -138,15 +145,15 @@ class History:
         return is_sent
 
     def may_lack_history(self, exchange: Exchange) -> bool:
-        """Whether the node may have lost its disk before it answered. Logged outages are too short for a state sync."""
-        disk_losses = self.list_events("lose_disk")
+        """Whether the node may have lost its disk or pruned. Another node's outages are too short for a state sync."""
+        events = (event for event in self.events if event.name in ("lose_disk", "prune"))
         return not self.has_fault_log or any(
-            event.value == exchange.node and event.time_us < exchange.end_us for event in disk_losses
+            event.value == exchange.node and event.time_us < exchange.end_us for event in events
         )
 
 
 def decode_receipt(row: np.void | Array) -> Receipt:
-    return Receipt._make(RECEIPT_LAYOUT.unpack(row.tobytes()))
+    return Receipt.decode(row.tobytes())
 
 
 def expand_ranges(ranges: list[list[int]]) -> Array:
@@ -159,11 +166,24 @@ def map_file(path: Path, dtype: np.dtype[Any]) -> Array:
     return np.asarray(np.memmap(path, dtype, mode="c")) if path.stat().st_size else np.zeros(0, dtype)
 
 
+def read_json_lines(directory: Path, pattern: str) -> list[Json]:
+    return [json.loads(line) for path in sorted(directory.glob(pattern)) for line in path.read_text().splitlines()]
+
+
+def load_host_events(directory: Path, node_count: int, start_ms: int) -> list[Event]:
+    """The fault log of separate machines. A disk that was empty before the recording began has lost nothing."""
+    lines = read_json_lines(directory, "hosts/**/events-*.jsonl")
+    if lines and (missing_nodes := set(range(node_count)) - {line["node"] for line in lines}):
+        raise HistoryError(f"{directory / 'hosts'} has no events of the nodes {sorted(missing_nodes)}")
+    events = {Event(line["event"], line["node"], (line["time_ms"] - start_ms) * 1000) for line in lines}
+    return sorted((each for each in events if each.time_us >= 0 or each.name == "prune"), key=lambda each: each.time_us)
+
+
 def load_history(directory: Path) -> History:
     try:
         manifest = json.loads((directory / "history.json").read_text())
-        if not 1 <= manifest["version"] <= HISTORY_VERSION:
-            raise HistoryError(f"history version is {manifest['version']}, expected 1 to {HISTORY_VERSION}")
+        if manifest["version"] != HISTORY_VERSION:
+            raise HistoryError(f"history version is {manifest['version']}, expected {HISTORY_VERSION}")
         exchanges, events, commands, records = [], [], [], []
         with gzip.open(directory / "log.gz") as log:
             while header := log.read(FRAME_HEADER.size):
@@ -180,19 +200,22 @@ def load_history(directory: Path) -> History:
                     exchanges.append(Exchange(body=body, **metadata))
         if not events or events[-1].name != "end":
             raise HistoryError(f"{directory} has no end event: the recorder did not finish")
+        host_events = load_host_events(directory, len(manifest["nodes"]), manifest["start_ms"])
+        records += [Record(line["record"], line["fields"], b"") for line in read_json_lines(directory, "records.jsonl")]
         return History(
             genesis=manifest["genesis"],
             node_count=len(manifest["nodes"]),
-            has_fault_log=manifest["has_fault_log"],
+            has_fault_log=manifest["has_fault_log"] or bool(host_events),
             checkpoint=map_file(directory / "genesis.checkpoint", np.dtype("u1")),
             transactions=map_file(directory / "transactions.bin", TRANSACTION),
             receipts=map_file(directory / "receipts.bin", RECEIPT),
             exchanges=exchanges,
-            events=events,
+            events=host_events + events,
             commands=commands,
             records=records,
             final_height=events[-1].value,
-            version=manifest["version"],
+            start_ms=manifest["start_ms"],
+            max_clock_offset_ms=MAX_HOST_CLOCK_OFFSET_MS if host_events else 0,
         )
     except (OSError, EOFError, ValueError, KeyError, TypeError, struct.error, zlib.error) as error:
         raise HistoryError(f"cannot read the history in {directory}: {error!r}") from error

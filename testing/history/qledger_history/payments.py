@@ -1,4 +1,4 @@
-"""Finds the receipt that consumed a payment id, and checks that there is at most one."""
+"""Finds the receipts that used a payment id, whatever their creation time."""
 
 from typing import NamedTuple
 
@@ -9,7 +9,6 @@ from qledger_model.version2.records import Kind, Receipt
 
 from .chain import Chain
 from .history import RECEIPT, Array, decode_receipt
-from .report import Report
 
 HASH_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
 
@@ -21,9 +20,9 @@ class Consumption(NamedTuple):
 
 
 def build_consumed_mask(receipts: Array) -> Array:
-    """V20."""
+    """V20 and V45."""
     statuses = [Status.UNKNOWN_SENDER, Status.WRONG_KEY, Status.DUPLICATE]
-    return np.asarray((receipts["is_unique"] == 1) & ~np.isin(receipts["status"], statuses))
+    return np.asarray((receipts["is_unique"] != 0) & ~np.isin(receipts["status"], statuses))
 
 
 def build_result_mask(receipts: Array) -> Array:
@@ -44,23 +43,19 @@ def hash_payment_ids(receipts: Array) -> Array:
 
 
 class PaymentIndex:
-    def __init__(self, chain: Chain, history_version: int, report: Report) -> None:
-        # In an earlier history, lookups return only unique payments.
-        build_mask = build_result_mask if history_version >= 3 else build_consumed_mask
-        indexes = [np.flatnonzero(build_mask(block.receipts)) for block in chain.blocks]
+    def __init__(self, chain: Chain) -> None:
+        indexes = [np.flatnonzero(build_result_mask(block.receipts)) for block in chain.blocks]
         pairs = zip(chain.blocks, indexes, strict=True)
         hashes = np.concatenate([hash_payment_ids(block.receipts[rows]) for block, rows in pairs])
         order = np.argsort(hashes, kind="stable")
         self._chain, self._hashes, self._indexes = chain, hashes[order], np.concatenate(indexes)[order]
         self._heights = np.repeat(np.arange(len(indexes)), list(map(len, indexes)))[order]
-        for row in np.flatnonzero(self._hashes[1:] == self._hashes[:-1]).tolist():
-            receipt = self._get_consumption(row).receipt
-            consumptions = self._list_consumptions(receipt.sender, receipt.reference) if receipt.is_unique else []
-            if sum(each.receipt.is_unique for each in consumptions) > 1:
-                report.add_violation("payment_once", f"one payment id has several results: {consumptions}")
-        report.summary["unique_payments"] = sum(
-            int(build_consumed_mask(block.receipts).sum()) for block in chain.blocks
-        )
+
+    def list_repeats(self) -> list[tuple[Consumption, Consumption]]:
+        """Each pair of consecutive results of one payment id. Bodies of version 1 have no such id."""
+        rows = np.flatnonzero(self._hashes[1:] == self._hashes[:-1]).tolist()
+        pairs = ((self._get_consumption(row), self._get_consumption(row + 1)) for row in rows)
+        return [(first, second) for first, second in pairs if first.receipt.is_unique and second.receipt.is_unique]
 
     def _get_consumption(self, row: int) -> Consumption:
         height, index = int(self._heights[row]), int(self._indexes[row])
@@ -74,5 +69,7 @@ class PaymentIndex:
         candidates = map(self._get_consumption, rows)
         return [each for each in candidates if (each.receipt.sender, each.receipt.reference) == (sender, reference)]
 
-    def find_consumption(self, sender: int, reference: bytes) -> Consumption | None:
-        return min(self._list_consumptions(sender, reference), key=rank_result, default=None)
+    def find_consumption(self, sender: int, reference: bytes, height: int) -> Consumption | None:
+        """The result of a lookup by reference at `height`."""
+        consumptions = (each for each in self._list_consumptions(sender, reference) if each.height <= height)
+        return min(consumptions, key=rank_result, default=None)

@@ -10,7 +10,12 @@ from qledger_model import execution as version1
 from qledger_model.commitments import commit_records
 from qledger_model.version2 import execution as version2
 from qledger_model.version2.records import Account
-from qledger_model.version2.state import AnyState, State, upgrade_state
+from qledger_model.version2.state import State as Version2State
+from qledger_model.version2.state import upgrade_state
+from qledger_model.version4 import execution as version4
+from qledger_model.version4.banking import get_entry_count
+from qledger_model.version4.records import RULE_VERSION, Settings
+from qledger_model.version4.state import AnyState, State
 
 from .chain import Block, Chain, check_certificates
 from .derived_state import KeyChanges, derive_state, view_bytes
@@ -18,6 +23,7 @@ from .documents import build_account_view, has_fields
 from .encoding import verify_bulk, verify_transaction
 from .history import Array, Exchange, History, expand_ranges
 from .report import Report
+from .window import WindowTimeline
 
 STATE_ROOT_INTERVAL = 32
 # Every edge case's signature is verified, and one in this many of the others.
@@ -58,9 +64,16 @@ def check_account_read(state: AnyState, exchange: Exchange, report: Report) -> N
     view, account_id = exchange.parse_json(), int(exchange.split_path()[1])
     account = state.accounts[account_id] if account_id < len(state.accounts) else None
     if "entries" in view:
-        is_correct = account is not None and view["entry_count"] == account.entry_count
+        is_correct = account is not None and view["entry_count"] == get_entry_count(Account(*account))
     else:
         is_correct = account is not None and has_fields(view, build_account_view(account_id, Account(*account)))
+        credit = state.get_credit(account_id) if isinstance(state, State) else None
+        expected = credit and {
+            "limit": str(credit.limit),
+            "granted": str(credit.granted),
+            "expires_ms": credit.expires_ms,
+        }
+        is_correct &= view.get("credit") == (expected if credit and credit.granted else None)
     if not is_correct:
         report.add_violation("finalized_read", f"{exchange.describe()}: {view}, the model has {account}")
     report.summary["account_reads"] += 1
@@ -70,8 +83,16 @@ def replay_block(chain: Chain, state: AnyState, bodies: list[bytes], report: Rep
     """Execute the block after `state`, compare its outputs, and return its receipt count."""
     height = state.height + 1
     block, settings = chain.blocks[height], chain.get_settings(height)
+    rule_version = RULE_VERSION if isinstance(settings, Settings) else settings.rule_version if settings else 1
     if isinstance(state, State):
-        assert settings is not None, f"the rule version decreases at height {height}"
+        assert isinstance(settings, Settings), f"the rule version decreases at height {height}"
+        sealed = version4.execute_block(state, chain.chain_id, height, block.view["time_ms"], settings, bodies)
+        receipts, salt = [receipt.encode() for receipt in sealed.receipts], sealed.summary.salt
+        receipts_root = version4.compute_receipts_root(salt, sealed.receipts)
+        write_set_digest = version4.compute_write_set_digest(sealed)
+        report.summary["sealed_keys"] += len(sealed.sealed_keys)
+    elif isinstance(state, Version2State):
+        assert settings and not isinstance(settings, Settings), f"the rule version decreases at height {height}"
         outputs = version2.execute_block(state, chain.chain_id, height, block.view["time_ms"], settings, bodies)
         receipts, salt = [receipt.encode() for receipt in outputs.receipts], outputs.summary.salt
         receipts_root = version2.compute_receipts_root(salt, outputs.receipts)
@@ -85,16 +106,21 @@ def replay_block(chain: Chain, state: AnyState, bodies: list[bytes], report: Rep
         report.add_violation("execution", f"height {height}: the served salt or receipts differ from the model's")
     check_root(block, "receipts_root", receipts_root, report)
     check_root(block, "write_set_digest", write_set_digest, report)
-    report.summary[f"blocks_of_rule_version_{settings.rule_version if settings else 1}"] += 1
+    report.summary[f"blocks_of_rule_version_{rule_version}"] += 1
     return len(receipts)
 
 
 def replay_heights(
-    history: History, chain: Chain, key_changes: KeyChanges, account_reads: dict[int, list[Exchange]], heights: range
+    history: History,
+    chain: Chain,
+    window: WindowTimeline,
+    key_changes: KeyChanges,
+    account_reads: dict[int, list[Exchange]],
+    heights: range,
 ) -> Report:
     report = Report()
     try:
-        state = derive_state(history, chain, key_changes, heights.start - 1)
+        state = derive_state(history, chain, window, key_changes, heights.start - 1)
     except (IndexError, ValueError) as error:
         report.add_violation("execution", f"a receipt below height {heights.start} names no account or hold: {error}")
         return report
@@ -107,8 +133,11 @@ def replay_heights(
         block = chain.blocks[height]
         indexes = expand_ranges(block.transaction_ranges)
         transactions = history.transactions[indexes]
-        if chain.get_settings(height) and not isinstance(state, State):
-            state = upgrade_state(state)
+        if not isinstance(state, State):
+            if isinstance(settings := chain.get_settings(height), Settings):
+                state = version4.prepare_state(state, block.view["time_ms"], settings)
+            elif settings and not isinstance(state, Version2State):
+                state = upgrade_state(state)
         receipt_count = replay_block(chain, state, transactions["body"].tolist(), report)
         if height % STATE_ROOT_INTERVAL == 0 or height == heights[-1]:
             check_root(block, "state_root", state.compute_root(), report)

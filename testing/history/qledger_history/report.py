@@ -7,17 +7,19 @@ from .history import Json
 
 MAX_EXAMPLES = 5
 
-# docs/promises.md explains each.
+# docs/internals/promises.md explains each.
 PROMISE_BY_CHECK = {
     "agreement": "P1",
     "certificate": "P1",
     "chain_link": "P1",
+    "ancestry": "P1",
     "execution": "P1",
     "supply": "P1",
     "durability": "P2",
     "receipt": "P2",
     "exit_status": "P2",
     "order_outcome": "P2",
+    "row_result": "P2",
     "finalized_read": "P3",
     "min_height": "P3",
     "monotonic_node": "P3",
@@ -28,16 +30,22 @@ PROMISE_BY_CHECK = {
     "recovery": "P4",
     "false_accusation": "P5",
     "exactly_once": "A1",
+    "order_once": "A1",
+    "cancelled": "A1",
+    "single_outcome": "A1",
     "payment_once": "A1",
     "order_paid_once": "A1",
+    "row_paid_once": "A1",
     "expired": "A2",
     "stale_result": "A3",
     "unknown": "A3",
     "payment_lookup": "A3",
     "unresolved": "A4",
+    "row_unresolved": "A4",
     "signature": "A5",
     "refusal": "A6",
     "proof": "A7",
+    "ancestry_proof": "A7",
     "statement": "A8",
     "reconciliation": "A8",
     "response_format": "A9",

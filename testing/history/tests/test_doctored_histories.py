@@ -2,6 +2,7 @@
 
 import json
 import tarfile
+from collections import defaultdict
 from collections.abc import Callable, Iterator
 from dataclasses import replace
 from pathlib import Path
@@ -9,10 +10,13 @@ from pathlib import Path
 import numpy as np
 import pytest
 
+from qledger_history.ancestry import compute_leaf
+from qledger_history.chain import build_chain
 from qledger_history.checker import check_history
 from qledger_history.heights import is_linearizable_read
 from qledger_history.history import (
     LIST_HEADER,
+    Array,
     Command,
     Event,
     Exchange,
@@ -20,13 +24,18 @@ from qledger_history.history import (
     HistoryError,
     Json,
     Record,
+    decode_receipt,
     expand_ranges,
     load_history,
 )
-from qledger_history.report import PROMISE_BY_CHECK
-from qledger_history.results import RESULT, Outcome, Refusal
+from qledger_history.refusals import Refusal
+from qledger_history.report import PROMISE_BY_CHECK, Report
+from qledger_history.results import RESULT, Outcome
+from qledger_history.window import WindowTimeline
+from qledger_model.commitments import compute_merkle_root
 from qledger_model.records import Status
-from qledger_model.version2.records import Body
+from qledger_model.version2.records import Kind
+from qledger_model.version4.records import Body, compute_order_key
 
 OTHER_HASH = "ab" * 32
 ORDER_REFERENCE_PREFIX = 2
@@ -78,11 +87,11 @@ def edit_block(edit: Callable[[Json], object]) -> Doctor:
     return doctor_history
 
 
-def edit_result(original_outcome: Outcome, **fields: int) -> Doctor:
+def edit_result(original_outcome: Outcome, pattern: str = "transactions/batch", /, **fields: int) -> Doctor:
     """Edit the last binary result with `original_outcome` that node 0, which never loses its disk, gave."""
 
     def doctor_history(history: History) -> None:
-        for exchange in list_exchanges(history, "transactions/batch"):
+        for exchange in list_exchanges(history, pattern):
             results = np.frombuffer(exchange.body, RESULT, offset=LIST_HEADER.size).copy()
             rows = np.flatnonzero(results["outcome"] == original_outcome)
             if exchange.node == 0 and len(rows):
@@ -99,16 +108,81 @@ def decode_first_body(history: History, exchange: Exchange) -> Body:
     return Body.decode(history.transactions["body"][expand_ranges(exchange.sent or [])[0]].tobytes())
 
 
-def refuse_payment_for_incomplete_history(history: History) -> None:
-    """Node 0, which never loses its disk, refuses a pending unique payment."""
-    for exchange in list_exchanges(history, "transactions/batch"):
-        results = np.frombuffer(exchange.body, RESULT, offset=LIST_HEADER.size).copy()
-        body = decode_first_body(history, exchange)
-        if exchange.node == 0 and body.is_unique and results["outcome"][0] == Outcome.PENDING:
-            results[0] = (Outcome.REFUSED, Refusal.HISTORY_INCOMPLETE, 0, 0, 0)
-            exchange.body = exchange.body[: LIST_HEADER.size] + results.tobytes()
-            return
-    raise AssertionError("node 0 gave no pending result for a unique payment")
+def append_result(history: History, original_outcome: Outcome, outcome: Outcome, reason: int = 0) -> None:
+    """Node 0 repeats an answer for one order, at the same time and height, with another outcome."""
+    batch = next(
+        exchange
+        for exchange in list_exchanges(history, "transactions/batch")
+        if exchange.node == 0 and exchange.body[LIST_HEADER.size] == original_outcome
+    )
+    *magic, _, height, chain_id = LIST_HEADER.unpack_from(batch.body)
+    body = LIST_HEADER.pack(*magic, 1, height, chain_id) + bytes([outcome, reason]).ljust(RESULT.itemsize, b"\0")
+    history.exchanges.append(replace(batch, body=body, sent=[[int(expand_ranges(batch.sent or [])[0]), 1]]))
+
+
+def find_settled_rows(history: History, kind: Kind) -> Array:
+    return np.flatnonzero((history.receipts["status"] == Status.SETTLED) & (history.receipts["kind"] == kind))
+
+
+def settle_order_again(kind: Kind, offset_ms: int = 0) -> Doctor:
+    """Another transfer's receipt takes the reference of one of `kind`, and its creation time plus `offset_ms`."""
+
+    def doctor_history(history: History) -> None:
+        original = find_settled_rows(history, kind)[10]
+        row = next(row for row in find_settled_rows(history, Kind.TRANSFER) if row > original)
+        for name in ("from", "reference"):
+            history.receipts[name][row] = history.receipts[name][original]
+        history.receipts["id_prefix"][row] = int(history.receipts["id_prefix"][original]) + offset_ms
+
+    return doctor_history
+
+
+def settle_absent_order(history: History) -> None:
+    """The chain settles an order for which a node has served a valid proof of absence."""
+    _, view = next(pair for pair in list_views(history, "accounts/*/payments/*") if has_absence_proof(pair[1]))
+    row = find_settled_rows(history, Kind.TRANSFER)[-1]
+    for name, value in (("from", view["from"]), ("reference", bytes.fromhex(view["reference"]))):
+        history.receipts[name][row] = value
+    history.receipts["id_prefix"][row] = view["created_ms"]
+
+
+def prove_absence_of_sealed_key(history: History) -> None:
+    """A valid proof of another key answers for a settled order that its own leaf shows."""
+    receipts = map(decode_receipt, history.receipts[find_settled_rows(history, Kind.TRANSFER)])
+    orders = ((each.sender, each.reference, int.from_bytes(each.transaction_id[:8], "big")) for each in receipts)
+    order_by_key = {compute_order_key(*order).hex(): order for order in orders}
+    exchange, (sender, reference, created_ms) = next(
+        (exchange, order_by_key[key])
+        for exchange, view in list_views(history, "accounts/*/payments/*")
+        for leaf in view.get("absence_proof", {}).get("leaves", [])
+        for key in leaf["keys"]
+        if key in order_by_key
+    )
+    exchange.target = f"/v1/accounts/{sender}/payments/{reference.hex()}?created_ms={created_ms}&min_height=0"
+
+
+def report_closed_id_as_not_received(history: History) -> None:
+    """The last answer for an id is repeated for an unused id whose creation time is below every floor."""
+    exchange, view = next(pair for pair in list_views(history, "transactions/*") if not pair[0].sent)
+    unused_id = "0" * 15 + "1" + view["id"][16:][::-1]
+    view |= {"id": unused_id, "status": "unknown", "unknown_reason": "not_received", "receipt": None, "proof": None}
+    history.exchanges.append(replace(exchange, target=f"/v1/transactions/{unused_id}", body=json.dumps(view).encode()))
+
+
+def has_absence_proof(view: Json) -> bool:
+    return "absence_proof" in view
+
+
+def edit_absence_proof(edit: Callable[[Json], object]) -> Doctor:
+    def has_siblings(view: Json) -> bool:
+        return has_absence_proof(view) and bool(view["absence_proof"]["siblings"])
+
+    return edit_json("accounts/*/payments/*", lambda view: edit(view["absence_proof"]), has_siblings)
+
+
+def report_transfer_as_expired(history: History) -> None:
+    command = list_commands(history, "transfer", 0)[0]
+    command.exit_status, command.stdout = 1, b'{"expired": true}'
 
 
 def get_finalized_index(history: History) -> int:
@@ -231,19 +305,30 @@ def print_old_balance(history: History) -> None:
     history.commands.append(replace(list_commands(history, "balance", 0)[0], start_us=time_us, end_us=time_us + 1))
 
 
-def edit_order_receipt(original_status: Status, **fields: int) -> Doctor:
+def list_order_rows(history: History) -> Array:
+    return np.flatnonzero(history.receipts["reference"].copy().view("<u8")[::2] == ORDER_REFERENCE_PREFIX)
+
+
+def edit_order_receipt(**fields: int) -> Doctor:
     def doctor_history(history: History) -> None:
-        is_order = history.receipts["reference"].copy().view("<u8")[::2] == ORDER_REFERENCE_PREFIX
-        row = np.flatnonzero(is_order & (history.receipts["status"] == original_status))[0]
         for name, value in fields.items():
-            history.receipts[name][row] = value
+            history.receipts[name][list_order_rows(history)[0]] = value
 
     return doctor_history
 
 
-def report_order_as_rejected(history: History) -> None:
-    body = bytes([Outcome.REJECTED]).ljust(RESULT.itemsize, b"\0")
-    history.records.append(Record("outcomes", {"gateway": 0, "first_order": 0}, body))
+def settle_second_attempt(history: History) -> None:
+    """Consensus allows this, because each attempt has its own reference."""
+    original, row = history.receipts[list_order_rows(history)[0]], find_settled_rows(history, Kind.TRANSFER)[-1]
+    for name in ("from", "to", "amount"):
+        history.receipts[name][row] = original[name]
+    history.receipts["reference"][row] = bytes([ORDER_REFERENCE_PREFIX, 1]) + original["reference"].tobytes()[2:]
+
+
+def report_order(outcome: Outcome) -> Doctor:
+    """Gateway 0 got `outcome` for an attempt of the first order that is not before its settlement."""
+    body = bytes([outcome, 0, 0xFF, 0xFF]).ljust(RESULT.itemsize, b"\0")
+    return lambda history: history.records.append(Record("outcomes", {"gateway": 0, "first_order": 0}, body))
 
 
 def drop_second_gateway(history: History) -> None:
@@ -269,6 +354,14 @@ def has_receipt(view: Json) -> bool:
     return bool(view["receipt"])
 
 
+def has_reference_result(view: Json) -> bool:
+    return has_receipt(view) and "created_ms" not in view
+
+
+def has_order_result(view: Json) -> bool:
+    return has_receipt(view) and "created_ms" in view
+
+
 def has_proof(view: Json) -> bool:
     return bool(view.get("proof"))
 
@@ -277,7 +370,74 @@ def has_entries(view: Json) -> bool:
     return len(view["entries"]) > 2
 
 
+def add_payment_file(edit: Callable[[Json, list[Json]], object] = lambda file, runs: None) -> Doctor:
+    """Add and edit a file whose rows are a settled and a rejected transfer of the chain, and its true final run."""
+
+    def doctor_history(history: History) -> None:
+        positions = defaultdict(list)
+        for height, block in enumerate(build_chain(history, Report()).blocks):
+            for index, receipt in enumerate(map(decode_receipt, block.receipts)):
+                positions[receipt.sender, receipt.recipient, receipt.amount].append((height, index, receipt.status))
+        single = {key: receipts[0] for key, receipts in positions.items() if len(receipts) == 1}
+        rejected = next(key for key, receipt in single.items() if receipt[2] == Status.INSUFFICIENT_FUNDS)
+        settled = next(key for key, receipt in single.items() if key[0] == rejected[0] and receipt[2] == Status.SETTLED)
+        keys = {"settled": settled, "rejected": rejected}
+        file = {"batch_id": "file", "sender": settled[0], "rows": [(name, *key[1:]) for name, key in keys.items()]}
+        results = [
+            {"id": name, "status": name, "height": single[key][0], "index": single[key][1]}
+            for name, key in keys.items()
+        ]
+        runs = [{"batch_id": "file", "is_final": True, "exit_status": 1, "results": results}]
+        edit(file, runs)
+        history.records += [Record("payment_file", file, b""), *(Record("pay_run", run, b"") for run in runs)]
+
+    return doctor_history
+
+
+def edit_row_result(row_index: int, /, **fields: object) -> Doctor:
+    """The run's exit status becomes 3, which any results allow."""
+
+    def edit_run(file: Json, runs: list[Json]) -> None:
+        runs[0]["results"][row_index].update(fields)
+        runs[0]["exit_status"] = 3
+
+    return add_payment_file(edit_run)
+
+
+def pay_row_twice(history: History) -> None:
+    add_payment_file()(history)
+    file = history.list_records("payment_file")[0].fields
+    receipts = next(block.receipts for block in reversed(build_chain(history, Report()).blocks) if len(block.receipts))
+    receipts["from"][0], receipts["status"][0] = file["sender"], Status.SETTLED
+    receipts["to"][0], receipts["amount"][0] = file["rows"][0][1:]
+
+
+def add_ancestry_proofs(edit: Callable[[Json], object] = lambda fields: None) -> Doctor:
+    """Add each node's true proof of the heights 2 and 3, and edit the last one."""
+
+    def doctor_history(history: History) -> None:
+        leaves = [compute_leaf(block.view) for block in build_chain(history, Report()).blocks[:4]]
+        for node in range(history.node_count):
+            roots = [(1, compute_merkle_root(leaves[:2])), (0, leaves[2]), (0, leaves[3])]
+            proof = {"subtrees": [{"level": level, "root": root.hex()} for level, root in roots]}
+            fields = {"node": node, "heights": [2, 3], "is_final": True, "proof": proof}
+            history.records.append(Record("ancestry", fields, b""))
+        edit(history.records[-1].fields)
+
+    return doctor_history
+
+
 DOCTORS: list[tuple[str, Doctor]] = [
+    ("row_paid_once", pay_row_twice),
+    ("row_result", edit_row_result(0, height=1)),
+    ("row_result", edit_row_result(0, status="rejected")),
+    ("row_result", edit_row_result(1, status="settled")),
+    ("row_result", add_payment_file(lambda file, runs: runs[0].update(exit_status=0))),
+    ("row_unresolved", edit_row_result(0, status="unknown")),
+    ("ancestry", edit_block(lambda view: view["header"]["ancestors"].update(root=OTHER_HASH))),
+    ("ancestry_proof", add_ancestry_proofs(lambda fields: fields["proof"]["subtrees"][0].update(root=OTHER_HASH))),
+    ("ancestry_proof", add_ancestry_proofs(lambda fields: fields.update(heights=[1, 3]))),
+    ("recovery", add_ancestry_proofs(lambda fields: fields.update(proof=None))),
     ("agreement", edit_json("blocks/5", lambda view: view.update(hash=OTHER_HASH))),
     ("agreement", edit_json("blocks/5", lambda view: view.update(state_root=OTHER_HASH))),
     ("agreement", edit_json("status", lambda view: view.update(state_root=OTHER_HASH))),
@@ -331,21 +491,49 @@ DOCTORS: list[tuple[str, Doctor]] = [
     ("exit_status", edit_exit_status("balance", 0, 101)),
     ("finalized_read", edit_output("balance", balance="1")),
     ("receipt", edit_output("transfer", from_balance="1")),
-    ("payment_once", edit_order_receipt(Status.DUPLICATE, status=Status.INSUFFICIENT_FUNDS)),
-    ("order_paid_once", edit_order_receipt(Status.DUPLICATE, status=Status.SETTLED, is_unique=0)),
-    ("order_paid_once", edit_order_receipt(Status.SETTLED, status=Status.INSUFFICIENT_FUNDS)),
-    ("order_paid_once", edit_order_receipt(Status.SETTLED, amount=5000)),
-    ("order_outcome", report_order_as_rejected),
+    ("exit_status", edit_exit_status("transfer", 5, 0)),
+    ("exit_status", edit_exit_status("transfer", 5, 1)),
+    ("exit_status", edit_exit_status("transfer", 0, 5)),
+    ("order_once", settle_order_again(Kind.TRANSFER)),
+    ("cancelled", settle_order_again(Kind.CANCEL)),
+    ("payment_once", settle_order_again(Kind.TRANSFER, 1000)),
+    ("stale_result", report_closed_id_as_not_received),
+    ("expired", settle_absent_order),
+    ("expired", report_transfer_as_expired),
+    ("expired", edit_result(Outcome.SETTLED, "orders/lookup", outcome=Outcome.EXPIRED)),
+    ("expired", edit_json("transactions/*", lambda view: view.update(status="expired", receipt=None))),
+    ("single_outcome", lambda history: append_result(history, Outcome.SETTLED, Outcome.EXPIRED)),
+    ("receipt", edit_result(Outcome.SETTLED, outcome=Outcome.OTHER_BODY)),
+    ("receipt", edit_result(Outcome.OTHER_BODY, outcome=Outcome.SETTLED)),
+    ("receipt", edit_result(Outcome.SETTLED, "orders/lookup", height=1)),
+    ("receipt", edit_json("accounts/*/payments/*", lambda view: view["receipt"].update(index=9999), has_order_result)),
+    ("proof", prove_absence_of_sealed_key),
+    ("proof", edit_absence_proof(lambda proof: proof.update(changes_digest=OTHER_HASH))),
+    ("proof", edit_absence_proof(lambda proof: proof.update(sealed_count=0, leaves=[], siblings=[]))),
+    ("proof", edit_absence_proof(lambda proof: proof["siblings"].pop())),
+    ("proof", edit_json("accounts/*/payments/*", lambda view: view.pop("absence_proof"), has_absence_proof)),
+    ("order_paid_once", settle_second_attempt),
+    ("order_paid_once", edit_order_receipt(status=Status.INSUFFICIENT_FUNDS)),
+    ("order_paid_once", edit_order_receipt(amount=5000)),
+    ("order_outcome", report_order(Outcome.REJECTED)),
+    ("order_outcome", report_order(Outcome.EXPIRED)),
     ("unresolved", drop_second_gateway),
-    ("payment_lookup", edit_json("accounts/*/payments/*", omit_payment, has_receipt)),
-    ("payment_lookup", edit_json("accounts/*/payments/*", lambda view: view["receipt"].update(height=0), has_receipt)),
+    ("payment_lookup", edit_json("accounts/*/payments/*", omit_payment, has_reference_result)),
+    (
+        "payment_lookup",
+        edit_json("accounts/*/payments/*", lambda view: view["receipt"].update(height=0), has_reference_result),
+    ),
     ("execution", serve_other_salt),
-    ("proof", edit_json("transactions/*", lambda view: view["proof"].update(salt="00" * 16), has_proof)),
+    ("proof", edit_json("transactions/*", lambda view: view["proof"].update(opening="00" * 41), has_proof)),
     ("finalized_read", edit_json("accounts/*", lambda view: view.update(member=1))),
     ("signature", forge_bulks),
-    ("refusal", edit_result(Outcome.PENDING, outcome=Outcome.REFUSED, reason=Refusal.RULE_VERSION)),
+    ("refusal", edit_result(Outcome.PENDING, outcome=Outcome.REFUSED, reason=Refusal.UPGRADE_REQUIRED)),
     ("refusal", edit_result(Outcome.EXPIRED, outcome=Outcome.REFUSED, reason=Refusal.OPENING_BUDGET)),
-    ("refusal", refuse_payment_for_incomplete_history),
+    *(
+        ("refusal", edit_result(Outcome.PENDING, outcome=Outcome.REFUSED, reason=reason))
+        for reason in (Refusal.OLD_VERSION, Refusal.TOO_OLD, Refusal.BEFORE_UPGRADE)
+    ),
+    ("refusal", edit_result(Outcome.EXPIRED, outcome=Outcome.REFUSED, reason=Refusal.BEFORE_UPGRADE)),
 ]
 
 
@@ -353,8 +541,39 @@ DOCTORS: list[tuple[str, Doctor]] = [
 def test_recorded_history_passes(directory: Path, job_count: int) -> None:
     report = check_history(load_history(directory), job_count)
     assert report.list_violations() == []
-    for name in ["results_settled", "results_rejected", "results_expired", "account_reads", "proofs", "skipped"]:
+    for name in [
+        "results_settled",
+        "results_rejected",
+        "results_expired",
+        "account_reads",
+        "proofs",
+        "skipped",
+        "absence_proofs",
+        "command_expiries",
+    ]:
         assert report.summary[name] > 0, name
+
+
+def test_true_payment_file_and_ancestry_records_pass(directory: Path) -> None:
+    history = load_history(directory)
+    add_payment_file()(history)
+    add_ancestry_proofs()(history)
+    report = check_history(history, 2)
+    assert report.list_violations() == []
+    assert (report.summary["rows_paid"], report.summary["ancestry_proofs"]) == (1, history.node_count)
+
+
+def test_host_events_become_the_fault_log(directory: Path) -> None:
+    original = load_history(directory)
+    (hosts := directory / "hosts").mkdir()
+    for node in range(original.node_count):
+        events = [("lose_disk", -2), ("prune", -1), ("start", 1)] if node == 0 else [("start", -1)]
+        lines = (json.dumps({"event": name, "node": node, "time_ms": original.start_ms + ms}) for name, ms in events)
+        (hosts / f"events-{node}.jsonl").write_text("\n".join(lines))
+    assert load_history(directory).events == [Event("prune", 0, -1000), Event("start", 0, 1000), *original.events]
+    (hosts / "events-1.jsonl").unlink()
+    with pytest.raises(HistoryError, match=r"no events of the nodes \[1\]"):
+        load_history(directory)
 
 
 @pytest.mark.parametrize(("check", "doctor_history"), DOCTORS, ids=[check for check, _ in DOCTORS])
@@ -387,7 +606,7 @@ def drop_member(history: History) -> None:
 def change_member_quota(history: History) -> None:
     for exchange, view in list_views(history, "membership/transitions"):
         for transition in view["transitions"]:
-            for member in transition["membership"]["rules"]["members"]:
+            for member in transition["membership"].get("rules", {}).get("members", []):
                 member["account_quota"] += 1
         exchange.body = json.dumps(view).encode()
 
@@ -409,6 +628,7 @@ CLEARING_DAY_DOCTORS: list[tuple[set[str], Doctor]] = [
     ({"response_format"}, edit_export("holds", lambda rows: rows[-1].update(end=1))),
     ({"supply"}, drop_member),
     ({"supply"}, edit_json("supply", lambda view: view.update(supply="1"))),
+    ({"supply"}, edit_json("assets", lambda view: view["assets"][1].update(supply="1"))),
     ({"finalized_read"}, edit_json("height", lambda view: view.update(height=view["height"] + 1))),
     ({"chain_link", "execution", "finalized_read"}, change_member_quota),
     ({"false_dispute"}, report_dispute_before_trigger),
@@ -433,106 +653,86 @@ def test_doctored_clearing_day_fails(directory: Path, expected_checks: set[str],
     assert set(check_history(history, 2).violation_counts) == expected_checks
 
 
-def test_incomplete_history_is_a_valid_refusal_after_a_lost_disk(directory: Path) -> None:
+@pytest.mark.parametrize(("node", "expected_checks"), [(0, set()), (1, {"unknown"})])
+def test_unknown_needs_a_lost_disk(directory: Path, node: int, expected_checks: set[str]) -> None:
     history = load_history(directory)
-    refuse_payment_for_incomplete_history(history)
-    history.events.insert(0, Event("lose_disk", 0, 0))
-    assert check_history(history, 2).list_violations() == []
+    append_result(history, Outcome.SETTLED, Outcome.UNKNOWN)
+    history.events.insert(0, Event("lose_disk", node, 0))
+    assert set(check_history(history, 2).violation_counts) == expected_checks
 
 
+@pytest.mark.bug(1028)
 @pytest.mark.parametrize(
     ("overrides", "expected_checks"),
     [
         ({}, set()),
-        ({"lost_disk_node": 1}, {"refusal"}),
-        ({"start_us": 0, "end_us": 0}, {"refusal"}),
-        ({"is_unique": False}, {"refusal"}),
-        ({"target": "/v1/transactions?min_height={executed_height}"}, {"refusal"}),
-        ({"target": "/v1/transactions/batch"}, {"response_format"}),
-        ({"target": "/v1/accounts/0", "sent": None}, {"response_format"}),
-        ({"status": 410}, {"response_format"}),
-    ],
-)
-def test_json_history_incomplete_needs_a_unique_body_and_a_lost_disk(
-    directory: Path, overrides: Json, expected_checks: set[str]
-) -> None:
-    history, fields = load_history(directory), dict(overrides)
-    is_unique = fields.pop("is_unique", True)
-    batch, result = next(
-        (exchange, result)
-        for exchange in list_exchanges(history, "transactions/batch")
-        for result in np.frombuffer(exchange.body, RESULT, count=1, offset=LIST_HEADER.size)
-        if result["outcome"] == Outcome.SETTLED and decode_first_body(history, exchange).is_unique == is_unique
-    )
-    history.events.insert(0, Event("lose_disk", fields.pop("lost_disk_node", 0), batch.start_us))
-    sent, body = [[int(expand_ranges(batch.sent or [])[0]), 1]], b'{"error": {"code": "history_incomplete"}}'
-    refusal = replace(Exchange(0, "/v1/transactions", batch.start_us, batch.end_us, 503, body, sent), **fields)
-    refusal.target = refusal.target.format(executed_height=result["height"])
-    history.exchanges.append(refusal)
-    assert set(check_history(history, 2).violation_counts) == expected_checks
-
-
-@pytest.mark.parametrize(("is_disk_lost_since", "expected_checks"), [(False, {"refusal"}), (True, set())])
-def test_history_incomplete_is_invalid_for_a_body_whose_block_the_node_has_applied(
-    directory: Path, is_disk_lost_since: bool, expected_checks: set[str]
-) -> None:
-    history = load_history(directory)
-    batch = next(
-        exchange
-        for exchange in list_exchanges(history, "transactions/batch")
-        for result in np.frombuffer(exchange.body, RESULT, count=1, offset=LIST_HEADER.size)
-        if result["outcome"] == Outcome.SETTLED and decode_first_body(history, exchange).is_unique
-    )
-    history.events.insert(0, Event("lose_disk", batch.node, batch.end_us if is_disk_lost_since else 0))
-    sent, body = [[int(expand_ranges(batch.sent or [])[0]), 1]], b'{"error": {"code": "history_incomplete"}}'
-    history.exchanges.append(
-        Exchange(batch.node, "/v1/transactions", batch.end_us + 1, batch.end_us + 2, 503, body, sent)
-    )
-    assert set(check_history(history, 2).violation_counts) == expected_checks
-
-
-@pytest.mark.parametrize(
-    ("overrides", "expected_checks"),
-    [
-        ({}, set()),
-        ({"expiry_offset": 16}, {"refusal"}),
-        ({"is_unique": False}, {"refusal"}),
-        ({"target": "/v1/transactions?min_height={next_height}"}, {"min_height"}),
-        ({"is_stale": True}, {"monotonic_node", "restart_freshness"}),
-        (
-            {"is_above_chain": True},
-            {"durability", "linearizable_read", "monotonic_node", "refusal", "restart_freshness"},
-        ),
-        ({"body": b'{"error": {"code": "expiry_too_far"}}'}, {"response_format"}),
+        ({"lead_ms": 59_000}, {"refusal"}),
+        ({"lead_ms": 59_000, "stepped_node": 0}, set()),
+        ({"lead_ms": 59_000, "stepped_node": 1}, {"refusal"}),
+        ({"status": 503, "code": "too_old"}, {"refusal"}),
         ({"code": "wrong_key"}, {"response_format"}),
         ({"target": "/v1/transactions/batch"}, {"response_format"}),
         ({"target": "/v1/accounts/0", "sent": None}, {"response_format"}),
         ({"status": 503}, {"response_format"}),
     ],
 )
-def test_bug_1028_json_expiry_too_far_needs_an_expiry_above_the_limit(
+def test_json_refusal_of_a_time_needs_a_time_beyond_the_limit(
     directory: Path, overrides: Json, expected_checks: set[str]
 ) -> None:
-    """Without `overrides`, node 0 refuses a body whose expiry is 17 above its height. `max_lifetime` is 16."""
+    """Without `overrides`, node 0 refuses an order that is 61 s ahead of its clock as `too_early`."""
     history, fields = load_history(directory), dict(overrides)
-    is_unique, expiry_offset = fields.pop("is_unique", True), fields.pop("expiry_offset", 17)
-    sent_indexes = np.flatnonzero(history.build_sent_mask()).tolist()
-    bodies = ((index, Body.decode(history.transactions["body"][index].tobytes())) for index in sent_indexes)
-    index_by_expiry = {body.expiry_height: index for index, body in bodies if body.is_unique == is_unique}
-    *_, (read, height, index) = (
-        (exchange, view["height"], index_by_expiry[expiry])
-        for exchange, view in list_views(history, "accounts/*")
-        if exchange.node == 0 and (expiry := view["height"] + expiry_offset) in index_by_expiry
+    history.events = [event for event in history.events if event.name != "step_clock"]
+    history.events.insert(0, Event("step_clock", fields.pop("stepped_node", 2), 0))
+    baseline_counts = check_history(history, 2).violation_counts
+    batch = next(
+        exchange
+        for exchange in list_exchanges(history, "transactions/batch")
+        if exchange.body[LIST_HEADER.size] == Outcome.SETTLED
     )
-    named_height = history.final_height + 1000 if fields.pop("is_above_chain", False) else height
-    message = f"(expiry_height {height + expiry_offset}, height {named_height})"
-    body = json.dumps({"error": {"code": fields.pop("code", "expiry_too_far"), "message": message}}).encode()
-    time_us = history.events[-1].time_us if fields.pop("is_stale", False) else read.start_us
-    end_us = max(time_us, read.end_us)
-    refusal = replace(Exchange(0, "/v1/transactions", time_us, end_us, 422, body, [[index, 1]]), **fields)
-    refusal.target = refusal.target.format(next_height=height + 1)
-    history.exchanges.append(refusal)
-    assert set(check_history(history, 2).violation_counts) == expected_checks
+    time_us = 1000 * (decode_first_body(history, batch).created_ms - history.start_ms - fields.pop("lead_ms", 61_000))
+    body = json.dumps({"error": {"code": fields.pop("code", "too_early")}}).encode()
+    sent = [[int(expand_ranges(batch.sent or [])[0]), 1]]
+    history.exchanges.append(replace(Exchange(0, "/v1/transactions", time_us, 1, 425, body, sent), **fields))
+    assert set(check_history(history, 2).violation_counts - baseline_counts) == expected_checks
+
+
+@pytest.mark.parametrize(
+    ("overrides", "expected_count"),
+    [
+        ({}, 0),
+        ({"position": "start_of_second"}, 0),
+        ({"position": "previous_second"}, 1),
+        ({"position": "at_floor"}, 1),
+        ({"has_clock_step": False}, 1),
+        ({"lead_ms": 0}, 1),
+    ],
+)
+def test_order_needs_no_outcome_only_behind_a_stalled_floor(
+    directory: Path, overrides: Json, expected_count: int
+) -> None:
+    """Without `overrides`, an unanswered order is 1 ms below the final floor, and the chain's time is 1 s ahead."""
+    history = load_history(directory)
+    chain = build_chain(history, Report())
+    floor_ms = int(WindowTimeline(chain).floors_ms[-1])
+    second_start_ms = floor_ms - floor_ms % 1000
+    assert second_start_ms < floor_ms
+    created_ms = {
+        "below_floor": floor_ms - 1,
+        "start_of_second": second_start_ms,
+        "previous_second": second_start_ms - 1,
+        "at_floor": floor_ms,
+    }[overrides.get("position", "below_floor")]
+    batch = next(list_exchanges(history, "transactions/batch"))
+    body = decode_first_body(history, batch)._replace(reference=bytes([0xEE]) * 16).replace_creation_time(created_ms)
+    transaction = np.frombuffer(body.encode() + bytes(64), history.transactions.dtype)
+    history.exchanges.append(replace(batch, status=0, body=b"", sent=[[len(history.transactions), 1]]))
+    history.transactions = np.concatenate([history.transactions, transaction])
+
+    end_ms = chain.blocks[-1].view["time_ms"] - overrides.get("lead_ms", 1000)
+    *events, end_event = (event for event in history.events if event.name != "step_clock")
+    steps = [Event("step_clock", 0, 0)] if overrides.get("has_clock_step", True) else []
+    history.events = [*steps, *events, end_event._replace(time_us=1000 * (end_ms - history.start_ms))]
+    assert check_history(history, 2).violation_counts["unresolved"] == expected_count
 
 
 @pytest.mark.parametrize("has_restart", [False, True])
@@ -568,7 +768,7 @@ def test_damaged_log_is_unreadable(directory: Path, damage: Callable[[bytes], by
 )
 def test_nested_cancel_is_checked(directory: Path, receipt_fields: Json, view_fields: Json) -> None:
     history = load_history(directory)
-    command = next(each for each in list_commands(history, "transfer", 1) if "cancelled reference" in each.stderr)
+    command = next(each for each in list_commands(history, "transfer", 1) if b'"cancel"' in each.stdout)
     order = command.arguments.split(" --to ")[0].removeprefix("transfer")
     receipt = list_commands(history, f"cancel{order}", 0)[0].parse_output()
     view = {name: receipt[name] for name in ("id", "height", "index", "from", "reference")}

@@ -5,6 +5,8 @@
 //! never undoes a quorum, it is enough to test the whole set. Byzantine validators have voted for everything, with
 //! every attestation and any declaration. Implementation 0 returns the right or the wrong result at will.
 
+mod hash_key;
+pub mod restarts;
 pub mod signers;
 
 use qledger_quorum::{Evaluation, Voter, evaluate_quorum};

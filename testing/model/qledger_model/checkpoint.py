@@ -33,7 +33,7 @@ def encode_checkpoint(state: State) -> bytes:
 
 
 class CheckpointReader:
-    """Reads and validates the parts that both format versions have."""
+    """Reads and validates the parts that all format versions have."""
 
     def __init__(self, encoded: bytes) -> None:
         self._encoded = encoded
@@ -59,7 +59,9 @@ class CheckpointReader:
             raise InvalidInputError(f"checkpoint account_count {account_count} is outside 1..={MAX_ACCOUNTS}")
         return bucket_count, height, account_count, remainder
 
-    def read_buckets(self, bucket_count: int, min_key: int, max_key: int) -> dict[int, Bucket]:
+    def read_buckets(
+        self, bucket_count: int, min_key: int, max_key: int, hash_size: int = TRANSACTION_HASH_SIZE
+    ) -> dict[int, Bucket]:
         buckets = {}
         for _ in range(bucket_count):
             key, hash_count = BUCKET_HEADER_LAYOUT.unpack(self.read_bytes(BUCKET_HEADER_LAYOUT.size))
@@ -67,7 +69,7 @@ class CheckpointReader:
                 raise InvalidInputError(f"checkpoint bucket key {key} is outside {min_key}..={max_key}")
             if hash_count == 0:  # E3
                 raise InvalidInputError(f"checkpoint bucket with key {key} has hash_count 0")
-            buckets[key] = split_records(self.read_bytes(TRANSACTION_HASH_SIZE * hash_count), TRANSACTION_HASH_SIZE)
+            buckets[key] = split_records(self.read_bytes(hash_size * hash_count), hash_size)
             min_key = key + 1
         return buckets
 

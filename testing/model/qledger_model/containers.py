@@ -50,7 +50,7 @@ class RecordList(Generic[Record]):
 
 @dataclass
 class Window:
-    """The buckets of the replay window (E3) or the payment window (V3). Mutate `buckets` only through the methods."""
+    """The buckets of a window (E3, V3, V32). Mutate `buckets` only through the methods."""
 
     buckets: dict[int, Bucket]
     _bucket_roots: dict[int, bytes] = field(default_factory=dict, compare=False)

@@ -160,14 +160,8 @@ def merge_write_sets(blocks: Sequence[BlockOutputs]) -> tuple[list[Change], list
     return sorted(latest_changes.values()), transaction_ids
 
 
-def apply_write_set(
-    state: BaseState[Record],
-    new_height: int,
-    changes: Sequence[tuple[int, Record]],
-    transaction_ids: Sequence[bytes],
-    max_lifetime: int = MAX_LIFETIME,
-) -> None:
-    """E17, mutating `state`. After InvalidInputError, `state` may be partially updated."""
+def apply_changes(state: BaseState[Record], new_height: int, changes: Sequence[tuple[int, Record]]) -> None:
+    """E17: check `new_height`, and take step 1."""
     if not state.height < new_height <= MAX_HEIGHT:
         raise InvalidInputError(f"new_height {new_height} is outside {state.height + 1}..={MAX_HEIGHT}")
 
@@ -180,6 +174,16 @@ def apply_write_set(
         state.write_account(account_id, account)
         previous_id = account_id
 
+
+def apply_write_set(
+    state: BaseState[Record],
+    new_height: int,
+    changes: Sequence[tuple[int, Record]],
+    transaction_ids: Sequence[bytes],
+    max_lifetime: int = MAX_LIFETIME,
+) -> None:
+    """E17, mutating `state`. After InvalidInputError, `state` may be partially updated."""
+    apply_changes(state, new_height, changes)
     for transaction_id in transaction_ids:
         expiry, transaction_hash = decode_transaction_id(transaction_id)
         if expiry > new_height + max_lifetime:

@@ -1,13 +1,16 @@
-"""The model as an executor: phases and request handling (X2, X4 to X10)."""
+"""The model as an executor: phases and request handling (X2, X4 to X11)."""
 
 from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 
 from . import protocol
+from .attestation import Attester
 from .checkpoint import decode_checkpoint
 from .execution import BlockOutputs, apply_write_set, compute_execution_result, execute_block
-from .protocol import check_payload_size, split_payload, unpack_header
+from .partial.checkpoint import PARTIAL_MAGIC
+from .partial.session import PartialSession
+from .protocol import check_payload_size, check_with_outputs, split_payload, unpack_header
 from .records import BODY_LAYOUT, CHANGE_LAYOUT, TRANSACTION_ID_SIZE, Account, Change, InvalidInputError
 from .state import State
 from .version2 import checkpoint as checkpoint2
@@ -15,7 +18,14 @@ from .version2 import execution as execution2
 from .version2 import protocol as protocol2
 from .version2 import write_set as write_set2
 from .version2.records import encode_u32
-from .version2.state import AnyState, upgrade_state
+from .version2.state import AnyState as EarlierState
+from .version2.state import upgrade_state
+from .version4 import checkpoint as checkpoint4
+from .version4 import execution as execution4
+from .version4 import protocol as protocol4
+from .version4 import write_set as write_set4
+from .version4.state import AnyState
+from .version4.state import State as State4
 
 IMPLEMENTATION_NAME = b"model"
 
@@ -30,13 +40,15 @@ PHASE_TRANSITIONS = {
     protocol.APPLY_2: ("ready", "ready"),
     protocol.EXECUTE_2: ("ready", "pending"),
     protocol.EXECUTE_3: ("ready", "pending"),
+    protocol.APPLY_4: ("ready", "ready"),
+    protocol.EXECUTE_4: ("ready", "pending"),
 }
-
-
-def check_with_outputs(with_outputs: int) -> None:
-    """X7."""
-    if with_outputs not in (0, 1):
-        raise InvalidInputError(f"with_outputs is {with_outputs}, expected 0 or 1")
+CHECKPOINT_DECODERS: dict[int, Callable[[bytes], AnyState]] = {
+    1: decode_checkpoint,
+    2: checkpoint2.decode_checkpoint,
+    3: checkpoint2.decode_checkpoint,
+    4: checkpoint4.decode_checkpoint,
+}
 
 
 class Executor:
@@ -45,13 +57,23 @@ class Executor:
     pending_state: AnyState  # Set by execute.
     outputs: BlockOutputs  # Set by execute, version 1.
     outputs2: execution2.BlockOutputs  # Set by execute, versions 2 and 3.
+    outputs4: execution4.BlockOutputs  # Set by execute, version 4.
 
     def __init__(self) -> None:
         self.phase = "new"
         self.hello_version = 1
+        self._attester = Attester(IMPLEMENTATION_NAME)
+        self.partial_session: PartialSession | None = None  # Serves every request after the import of X13.
 
     def check_header(self, request_type: int, length: int) -> None:
         """X2: the checks that do not wait for the payload."""
+        protocol.check_frame_length(length)
+        if request_type == protocol.ATTEST:
+            self._attester.get_reply()
+            return
+        if self.partial_session:
+            self.partial_session.check_request_type(request_type)
+            return
         if request_type not in PHASE_TRANSITIONS:
             raise InvalidInputError(f"unknown request type {request_type}")
         if self.hello_version < (min_version := protocol.MIN_HELLO_VERSIONS.get(request_type, 1)):  # X4
@@ -59,12 +81,20 @@ class Executor:
         required_phase, _ = PHASE_TRANSITIONS[request_type]
         if self.phase != required_phase:
             raise InvalidInputError(f"request type {request_type} is not allowed in phase {self.phase}")
-        if length > protocol.MAX_PAYLOAD_SIZE:
-            raise InvalidInputError(f"frame length {length} exceeds {protocol.MAX_PAYLOAD_SIZE}")
 
     def handle_request(self, request_type: int, payload: bytes) -> bytes:
         """Return the reply's payload, or raise InvalidInputError for a failure (X2)."""
         self.check_header(request_type, len(payload))
+        reply = self._dispatch_request(request_type, payload)
+        self._attester.record_exchange(request_type, payload, reply)
+        return reply
+
+    def _dispatch_request(self, request_type: int, payload: bytes) -> bytes:
+        if request_type == protocol.ATTEST:
+            check_payload_size(payload, 0)
+            return self._attester.get_reply()
+        if self.partial_session:
+            return self.partial_session.handle_request(request_type, payload)
         handlers: dict[int, Callable[[bytes], bytes]] = {
             protocol.HELLO: self._handle_hello,
             protocol.IMPORT: self._handle_import,
@@ -75,6 +105,8 @@ class Executor:
             protocol.APPLY_2: self._handle_apply2,
             protocol.EXECUTE_2: partial(self._handle_execute2, 2),
             protocol.EXECUTE_3: partial(self._handle_execute2, 3),
+            protocol.APPLY_4: self._handle_apply4,
+            protocol.EXECUTE_4: self._handle_execute4,
         }
         reply = handlers[request_type](payload)
         _, self.phase = PHASE_TRANSITIONS[request_type]
@@ -99,13 +131,22 @@ class Executor:
             encoded = Path(payload.decode()).read_bytes()
         except (OSError, ValueError) as error:
             raise InvalidInputError(f"cannot read checkpoint: {error}") from error
-        self.state = decode_checkpoint(encoded) if self.hello_version == 1 else checkpoint2.decode_checkpoint(encoded)
+        if self.hello_version == 4 and encoded.startswith(PARTIAL_MAGIC):
+            self.partial_session = PartialSession(self.chain_id, encoded)
+            return self.partial_session.checkpoint.compute_root()
+        self.state = CHECKPOINT_DECODERS[self.hello_version](encoded)
         return self.state.compute_root()
 
     def get_version1_state(self) -> State:
         """X9."""
         if not isinstance(self.state, State):
-            raise InvalidInputError("a state of version 2 accepts no block or write set of version 1")
+            raise InvalidInputError("a state of version 2 or 4 accepts no block or write set of version 1")
+        return self.state
+
+    def get_earlier_state(self) -> EarlierState:
+        """X11."""
+        if isinstance(self.state, State4):
+            raise InvalidInputError("a state of version 4 accepts no block or write set of an earlier version")
         return self.state
 
     def _handle_apply(self, payload: bytes) -> bytes:
@@ -136,7 +177,7 @@ class Executor:
 
     def _handle_apply2(self, payload: bytes) -> bytes:
         """X9."""
-        self.state = upgrade_state(self.state)
+        self.state = upgrade_state(self.get_earlier_state())
         write_set2.apply_write_set(self.state, protocol2.decode_apply(payload))
         return self.state.compute_root()
 
@@ -144,10 +185,26 @@ class Executor:
         """X9 and X10."""
         height, time_ms, with_outputs, settings, bodies = protocol2.decode_execute(payload, rule_version)
         check_with_outputs(with_outputs)
-        self.pending_state = upgrade_state(self.state)
+        self.pending_state = upgrade_state(self.get_earlier_state())
         self.outputs2 = execution2.execute_block(self.pending_state, self.chain_id, height, time_ms, settings, bodies)
         result = execution2.compute_execution_result(self.pending_state, self.outputs2)
         return protocol2.encode_outputs(result, self.outputs2) if with_outputs else result
+
+    def _handle_apply4(self, payload: bytes) -> bytes:
+        """X11."""
+        write_set = protocol4.decode_apply(payload)
+        self.state = write_set4.prepare_state(self.state, write_set.carry_second)
+        write_set4.apply_write_set(self.state, write_set)
+        return self.state.compute_root()
+
+    def _handle_execute4(self, payload: bytes) -> bytes:
+        """X11."""
+        height, time_ms, with_outputs, settings, bodies = protocol4.decode_execute(payload)
+        check_with_outputs(with_outputs)
+        self.pending_state = execution4.prepare_state(self.state, time_ms, settings)
+        self.outputs4 = execution4.execute_block(self.pending_state, self.chain_id, height, time_ms, settings, bodies)
+        result = execution4.compute_execution_result(self.pending_state, self.outputs4)
+        return protocol4.encode_outputs(result, self.outputs4) if with_outputs else result
 
     def _handle_commit(self, payload: bytes) -> bytes:
         """X8."""

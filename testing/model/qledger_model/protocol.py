@@ -2,10 +2,11 @@
 
 import struct
 from collections.abc import Sequence
+from typing import Any
 
 from .records import Change, InvalidInputError, split_records
 
-RULE_VERSIONS = (1, 2, 3)
+RULE_VERSIONS = (1, 2, 3, 4)
 MAX_PAYLOAD_SIZE = 2**30
 MAX_THREAD_COUNT = 1024
 MAX_PATH_SIZE = 4096
@@ -20,9 +21,14 @@ DISCARD = 6
 APPLY_2 = 7
 EXECUTE_2 = 8
 EXECUTE_3 = 9
+APPLY_4 = 10
+EXECUTE_4 = 11
+APPLY_PARTIAL = 12
+EXECUTE_PARTIAL = 13
+ATTEST = 14
 FAILURE = 255
-EXECUTE_BY_RULE_VERSION = {1: EXECUTE, 2: EXECUTE_2, 3: EXECUTE_3}
-MIN_HELLO_VERSIONS = {APPLY_2: 2, EXECUTE_2: 2, EXECUTE_3: 3}  # X4
+EXECUTE_BY_RULE_VERSION = {1: EXECUTE, 2: EXECUTE_2, 3: EXECUTE_3, 4: EXECUTE_4}
+MIN_HELLO_VERSIONS = {APPLY_2: 2, EXECUTE_2: 2, EXECUTE_3: 3, APPLY_4: 4, EXECUTE_4: 4}  # X4
 
 FRAME_HEADER_LAYOUT = struct.Struct("<BQ")
 HELLO_LAYOUT = struct.Struct("<II32s")
@@ -36,7 +42,19 @@ def check_payload_size(payload: bytes, expected_size: int) -> None:
         raise InvalidInputError(f"payload has {len(payload)} bytes, expected {expected_size}")
 
 
-def unpack_header(layout: struct.Struct, payload: bytes) -> tuple[int, ...]:
+def check_with_outputs(with_outputs: int) -> None:
+    """X7."""
+    if with_outputs not in (0, 1):
+        raise InvalidInputError(f"with_outputs is {with_outputs}, expected 0 or 1")
+
+
+def check_frame_length(length: int) -> None:
+    """X1."""
+    if length > MAX_PAYLOAD_SIZE:
+        raise InvalidInputError(f"frame length {length} exceeds {MAX_PAYLOAD_SIZE}")
+
+
+def unpack_header(layout: struct.Struct, payload: bytes) -> tuple[Any, ...]:
     if len(payload) < layout.size:
         raise InvalidInputError(f"payload has {len(payload)} bytes, expected at least {layout.size}")
     return layout.unpack_from(payload)

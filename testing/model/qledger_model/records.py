@@ -29,7 +29,7 @@ class InvalidInputError(ValueError):
 
 
 class Status(IntEnum):
-    """E9 and E10. Only rule version 2 has the statuses from 10 (V13, V14, V17)."""
+    """E9 and E10. The statuses from 10 begin with rule version 2 (V14, V17), and from 26 with version 4 (V58)."""
 
     SETTLED = 0
     UNKNOWN_SENDER = 1
@@ -57,6 +57,14 @@ class Status(IntEnum):
     HOLD_QUOTA = 23
     EXCEEDS_HOLD = 24
     GROUP_FAILED = 25
+    RECORD_EXISTS = 26
+    ASSET_MISMATCH = 27
+    SENDER_NOT_ADMITTED = 28
+    MEMBER_SUSPENDED = 29
+    RECIPIENT_NOT_ADMITTED = 30
+    UNKNOWN_ASSET = 31
+    UNKNOWN_PAYMENT = 32
+    RECORD_LIMIT = 33
 
 
 class Account(NamedTuple):

@@ -11,7 +11,7 @@ from .records import Account, encode_u64
 
 @dataclass
 class BaseState(Generic[Record]):
-    """The parts that both rule versions have. Mutate `accounts` and `window` only through the methods."""
+    """The parts that all rule versions have. Mutate `accounts` and `window` only through the methods."""
 
     height: int
     accounts: list[Record]

@@ -12,6 +12,8 @@ from qledger_model import protocol
 from qledger_model.differential.replay import Connection
 from qledger_model.version2 import protocol as protocol2
 from qledger_model.version2.records import Settings
+from qledger_model.version4 import protocol as protocol4
+from qledger_model.version4.records import Settings as Version4Settings
 
 EXECUTOR_NAMES = ("flat", "sharded", "paged", "tree")
 THREAD_COUNT = 2
@@ -32,11 +34,12 @@ MAX_EMPTY_BLOCK_COST_RATIO = 3
 
 
 class ExecutorProcess:
-    def __init__(self, process: "subprocess.Popen[bytes]", height: int) -> None:
-        self._process_id = process.pid
-        self._connection = Connection(process, TIMEOUT_SECONDS)
+    def __init__(self, process: "subprocess.Popen[bytes]", height: int, timeout_seconds: float) -> None:
+        self.process_id = process.pid
+        self._connection = Connection(process, timeout_seconds)
         self.height = height
-        self.settings: Settings | None = None  # With settings, the next blocks have rule version 2.
+        # Their type selects rule version 1, 2 or 4 for the next blocks. A block's time_ms is 1,000 times its height.
+        self.settings: Settings | Version4Settings | None = None
         clock_id = ctypes.c_int()
         assert ctypes.CDLL(None).clock_getcpuclockid(process.pid, ctypes.byref(clock_id)) == 0
         self._clock_id = clock_id.value
@@ -59,11 +62,13 @@ class ExecutorProcess:
         """Each block is executed once for each of `outcomes`, the request types that end an execution."""
         requests = []
         for bodies in blocks:
-            height = self.height + 1
+            height, time_ms = self.height + 1, 1000 * (self.height + 1)
             if self.settings is None:
-                execute = (protocol.EXECUTE, protocol.encode_execute(height, height, 1, bodies))
+                execute = (protocol.EXECUTE, protocol.encode_execute(height, time_ms, 1, bodies))
+            elif isinstance(self.settings, Version4Settings):
+                execute = (protocol.EXECUTE_4, protocol4.encode_execute(height, time_ms, 1, self.settings, bodies))
             else:
-                execute = (protocol.EXECUTE_2, protocol2.encode_execute(height, height, 1, self.settings, bodies))
+                execute = (protocol.EXECUTE_2, protocol2.encode_execute(height, time_ms, 1, self.settings, bodies))
             for outcome in outcomes:
                 requests += [execute, (outcome, b"")]
             self.height += outcomes.count(protocol.COMMIT)
@@ -83,7 +88,7 @@ class ExecutorProcess:
         return time.clock_gettime_ns(self._clock_id)
 
     def _has_running_thread(self) -> bool:
-        for path in Path(f"/proc/{self._process_id}/task").iterdir():
+        for path in Path(f"/proc/{self.process_id}/task").iterdir():
             with suppress(FileNotFoundError, ProcessLookupError):  # The thread has exited.
                 if "State:\tR" in (path / "status").read_text():
                     return True
@@ -96,19 +101,24 @@ class ExecutorProcess:
         return self._read_status_bytes("VmHWM")
 
     def _read_status_bytes(self, field_name: str) -> int:
-        status = Path(f"/proc/{self._process_id}/status").read_text()
+        status = Path(f"/proc/{self.process_id}/status").read_text()
         return int(status.partition(f"{field_name}:")[2].split()[0]) * 1024
 
 
 @contextmanager
 def import_checkpoint(
-    command: Sequence[str | Path], checkpoint_path: Path, version: int = 1, height: int = 0
+    command: Sequence[str | Path],
+    checkpoint_path: Path,
+    version: int = 1,
+    height: int = 0,
+    thread_count: int = THREAD_COUNT,
+    timeout_seconds: float = TIMEOUT_SECONDS,
 ) -> Iterator[ExecutorProcess]:
     """Start an executor with a hello of `version`, and import a checkpoint of `height`."""
     with subprocess.Popen(command, 0, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
         try:
-            executor = ExecutorProcess(process, height)
-            hello = protocol.encode_hello(bytes(32), THREAD_COUNT, version)
+            executor = ExecutorProcess(process, height, timeout_seconds)
+            hello = protocol.encode_hello(bytes(32), thread_count, version)
             executor.send_requests([(protocol.HELLO, hello), (protocol.IMPORT, bytes(checkpoint_path))])
             yield executor
         finally:

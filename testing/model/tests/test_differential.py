@@ -36,11 +36,30 @@ VERSION3_DEFECTS = {
     "mask-is-ignored": "records.FREEZE_EFFECTS.update({key: records.FREEZE_EFFECTS[key & 3] for key in (4, 6, 8, 9)})",
     "kept-flag-may-be-set": "records.FREEZE_EFFECTS.update(dict.fromkeys((5, 7, 10, 11), (0, 0)))",
 }
-DEFECTS_BY_VERSION = {1: DEFECTS, 2: VERSION2_DEFECTS, 3: VERSION3_DEFECTS}
+VERSION4_DEFECTS = {
+    "skew-off-by-one": "execution.MAX_CLOCK_SKEW_MS += 1",
+    "pause-off-by-one": "execution.UPGRADE_PAUSE_MS += 1",
+    "sealing-limit-off-by-one": "execution.MAX_BLOCK_SEALED_KEYS += 1",
+    "bucket-limit-off-by-one": "execution.MAX_OPEN_BUCKETS += 1",
+    "bucket-leaves-before-sealing": "state.State.min_retained_second = state.State.floor_second",
+    "legs-have-any-time": "del execution.BlockExecution.find_group",
+    "legs-share-an-id": "del execution.BlockExecution.is_group_skipped",
+    "record-expires-like-a-hold": "del execution.BlockExecution.expire_slot",
+    "void-ignores-records": "checks.CHECKS_BY_KIND[13] = (20,)",
+    "records-use-the-hold-count": "checks.CONDITIONS[23] = checks.version2.is_hold_quota_reached",
+    "assets-mix": "checks.CONDITIONS[27] = lambda tx: False",
+    "perimeter-is-open": "checks.is_outside_perimeter = lambda *arguments: False",
+    "suspended-member-pays": "checks.CONDITIONS[29] = lambda tx: False",
+    "return-names-any-height": "checks.CONDITIONS[32] = lambda tx: False",
+    "credit-is-never-locked": "execution.CreditRecord.compute_locked_amount = lambda *arguments: 0",
+    "net-group-settles-gross": "del execution.BlockExecution.check_legs, execution.BlockExecution.settle_legs",
+}
+DEFECTS_BY_VERSION = {1: DEFECTS, 2: VERSION2_DEFECTS, 3: VERSION3_DEFECTS, 4: VERSION4_DEFECTS}
 IMPORTS_BY_VERSION = {
     1: "from qledger_model import execution, executor, state",
     2: "from qledger_model.version2 import checks, execution, records, state",
     3: "from qledger_model.version2 import execution, records",
+    4: "from qledger_model.version4 import checks, execution, state",
 }
 
 
@@ -56,6 +75,19 @@ def test_model_executor_matches_model() -> None:
     assert "no mismatch: 3 seeds" in result.stdout
     assert "requests for version 2" in result.stdout
     assert "requests for version 3" in result.stdout
+    assert "requests for version 4" in result.stdout
+
+
+def test_partial_state_of_the_model_matches_its_full_state() -> None:
+    options = ("--partial", "--first-seed", "10", "--seeds", "1", "--max-accounts", "3000")
+    result = run_differential(*options, shlex.join([sys.executable, "-m", "qledger_model"]))
+    assert result.returncode == 0, result.stderr
+
+
+def test_release_executors_match_model_on_partial_states() -> None:
+    paths = [find_program(f"qledger-executor-{name}") for name in EXECUTOR_NAMES]
+    result = run_differential("--partial", "--seeds", "8", *(shlex.quote(str(path)) for path in paths))
+    assert result.returncode == 0, result.stderr
 
 
 def test_version2_is_optional_unless_it_is_requested() -> None:
@@ -101,12 +133,15 @@ def test_release_executors_match_model() -> None:
     paths = [find_program(f"qledger-executor-{name}") for name in EXECUTOR_NAMES]
     result = run_differential("--seeds", "8", *(shlex.quote(str(path)) for path in paths))
     assert result.returncode == 0, result.stderr
+    assert "refuses" not in result.stdout
 
 
-def test_bug_712_release_executors_match_model_without_avx512_and_sha_instructions() -> None:
+@pytest.mark.bug(712)
+def test_release_executors_match_model_without_avx512_and_sha_instructions() -> None:
     """Valgrind's virtual CPU has neither, so each executor selects its portable hash functions."""
     prefix = [require_program("valgrind"), "--tool=none", "--quiet"]
     commands = [shlex.join([*prefix, str(find_program(f"qledger-executor-{name}"))]) for name in EXECUTOR_NAMES]
     result = run_differential("--seeds", "1", "--max-accounts", "20000", "--timeout", "300", *commands)
     assert result.returncode == 0, result.stderr
     assert "requests for version 3" in result.stdout
+    assert "requests for version 4" in result.stdout

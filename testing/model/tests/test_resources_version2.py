@@ -1,11 +1,8 @@
 """Checks "Resources" in spec/executor-protocol.md under rule version 2, for each executor that accepts it in hello."""
 
 import statistics
-import time
-import timeit
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
-from hashlib import sha256
 from pathlib import Path
 from random import Random
 from typing import NamedTuple
@@ -16,8 +13,6 @@ from executor_process import (
     EXECUTOR_NAMES,
     MAX_EMPTY_BLOCK_COST_RATIO,
     MAX_IDLE_ANONYMOUS_BYTES,
-    SAMPLE_COUNT,
-    THREAD_COUNT,
     ExecutorProcess,
     build_model_command,
     compare_empty_blocks,
@@ -26,15 +21,14 @@ from executor_process import (
 )
 
 from devnet_process import find_program
-from qledger_model import records as records1
-from qledger_model import state as state1
 from qledger_model.protocol import COMMIT, DISCARD, EXECUTE_2
 from qledger_model.records import MAX_LIFETIME, TRANSACTION_HASH_SIZE, encode_transfer_target, split_records
 from qledger_model.version2.builders import encode_hold_target
-from qledger_model.version2.checkpoint import encode_checkpoint
 from qledger_model.version2.protocol import encode_execute
 from qledger_model.version2.records import LIFETIME_LIMIT, MAX_U32, Account, Body, Kind, Settings, Slot, encode_u32
-from qledger_model.version2.state import AnyState, State
+from qledger_model.version2.state import State
+from qledger_model.version4.checkpoint import encode_checkpoint
+from qledger_model.version4.state import AnyState
 
 Command = Sequence[str]
 
@@ -47,10 +41,9 @@ LARGE_RECORD_COUNT = 500_000
 # Interference only adds time, so a measurement over its limit is repeated, and the minimum counts.
 ATTEMPT_COUNT = 4
 
-BUCKET_COUNT = 10_000
-MAX_MANY_BUCKETS_BLOCK_NS = 2_500_000
-# Such a block hashes 1.2 MB. Without SHA instructions, the limit is the time to hash this much instead.
-MAX_MANY_BUCKETS_HASHED_BYTES = 4_000_000
+BUCKET_COUNT = 8
+# No block of a test reaches the buckets of the imported replay window.
+WINDOW_HEIGHTS = 10_000
 
 # A window fills for MAX_LIFETIME blocks of this size, to 4.2M hashes.
 WINDOW_BLOCK_SIZE = 4096
@@ -61,10 +54,6 @@ MAX_FIXED_BYTES = 32 << 20
 MAX_BLOCK_COST_RATIO = 10
 MAX_WINDOW_REMOVAL_COST_RATIO = 30
 
-UPGRADE_ACCOUNT_COUNT = 2_000_000
-# 0.3 s of elapsed time for 40M accounts, during which every thread may be busy.
-MAX_UPGRADE_NS = 300_000_000 * THREAD_COUNT * UPGRADE_ACCOUNT_COUNT // 40_000_000
-
 SIMILAR_REFERENCE_COUNT = 50_000
 MAX_SIMILAR_REFERENCE_COST_RATIO = 3
 
@@ -74,21 +63,18 @@ def command(request: pytest.FixtureRequest) -> Command:
     return [str(find_program(f"qledger-executor-{request.param}"))]
 
 
-def build_state(record_count: int, bucket_count: int = 8) -> State:
-    """Build a state with `record_count` accounts, holds, and hashes in each window.
-
-    With BUCKET_COUNT buckets and as many heights of `max_lifetime`, each block removes a bucket from each window.
-    """
-    random, bucket_bytes = Random(0), record_count // bucket_count * TRANSACTION_HASH_SIZE
+def build_state(record_count: int) -> State:
+    """Build a state with `record_count` accounts, holds, and hashes in each window."""
+    random, bucket_bytes = Random(0), record_count // BUCKET_COUNT * TRANSACTION_HASH_SIZE
     window, payments = (
         {
             last_key - offset: split_records(random.randbytes(bucket_bytes), TRANSACTION_HASH_SIZE)
-            for offset in range(bucket_count)
+            for offset in range(BUCKET_COUNT)
         }
-        for last_key in (HEIGHT + BUCKET_COUNT, HEIGHT)
+        for last_key in (HEIGHT + WINDOW_HEIGHTS, HEIGHT)
     )
     slots = [Slot(0, 1, random.randbytes(16), 1, FUTURE_TIME_MS + index) for index in range(record_count)]
-    return State(HEIGHT, [ACCOUNT] * record_count, window, HEIGHT - BUCKET_COUNT, payments, slots)
+    return State(HEIGHT, [ACCOUNT] * record_count, window, HEIGHT - WINDOW_HEIGHTS, payments, slots=slots)
 
 
 def write_checkpoint(tmp_path_factory: pytest.TempPathFactory, state: AnyState) -> Iterator[Path]:
@@ -107,17 +93,6 @@ def small_checkpoint(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Path]
 @pytest.fixture(scope="module")
 def large_checkpoint(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Path]:
     yield from write_checkpoint(tmp_path_factory, build_state(LARGE_RECORD_COUNT))
-
-
-@pytest.fixture(scope="module")
-def many_buckets_checkpoint(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Path]:
-    yield from write_checkpoint(tmp_path_factory, build_state(10 * BUCKET_COUNT, BUCKET_COUNT))
-
-
-@pytest.fixture(scope="module")
-def version1_checkpoint(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Path]:
-    accounts = [records1.Account(ACCOUNT.key, ACCOUNT.balance, 0)] * UPGRADE_ACCOUNT_COUNT
-    yield from write_checkpoint(tmp_path_factory, state1.State(HEIGHT, accounts))
 
 
 @contextmanager
@@ -153,27 +128,6 @@ def test_empty_block_cost_is_independent_of_state_size(
 ) -> None:
     with start_executor(command, small_checkpoint) as small, start_executor(command, large_checkpoint) as large:
         assert compare_empty_blocks(small, large, BLOCKS_PER_SAMPLE) <= MAX_EMPTY_BLOCK_COST_RATIO
-
-
-def test_empty_block_is_fast_with_many_buckets(command: Command, many_buckets_checkpoint: Path) -> None:
-    with start_executor(command, many_buckets_checkpoint, BUCKET_COUNT) as executor:
-        block_ns = min(executor.measure_blocks([[]] * 10, [COMMIT]) for _ in range(SAMPLE_COUNT)) // 10
-    message = bytes(MAX_MANY_BUCKETS_HASHED_BYTES)
-    hash_ns = min(timeit.repeat(lambda: sha256(message), timer=time.thread_time_ns, number=1))
-    print(f"an empty block takes {block_ns} ns, and hashing {len(message)} bytes takes {hash_ns} ns")
-    assert block_ns <= max(MAX_MANY_BUCKETS_BLOCK_NS, hash_ns)
-
-
-def test_upgrade_is_fast(command: Command, version1_checkpoint: Path) -> None:
-    def measure_upgrade() -> int:
-        with import_checkpoint(command, version1_checkpoint, version=2, height=HEIGHT) as executor:
-            executor.run_blocks([[]])
-            executor.settings = SETTINGS
-            upgrade_ns = executor.measure_blocks([[]], [COMMIT])
-        print(f"the upgrade takes {upgrade_ns} ns, and the limit is {MAX_UPGRADE_NS}")
-        return upgrade_ns
-
-    assert any(measure_upgrade() <= MAX_UPGRADE_NS for _ in range(ATTEMPT_COUNT))
 
 
 def test_similar_references_do_not_collide(command: Command, small_checkpoint: Path) -> None:

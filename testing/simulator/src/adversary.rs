@@ -7,8 +7,8 @@ use qledger_registry::build_header;
 use qledger_replica::Event;
 use qledger_types::{
     Batch, Block, Body, Choice, CollectorMessage, FinalizedBlock, Hash, ImplementationSet, LaneCut, LaneTip, Message,
-    Outputs, PeerStatus, Phase, Proposal, Records, RecoveryAnswer, RecoveryStatement, RelayedBatch, Round, Signable,
-    Timeout, ValidatorId, Vote,
+    Outputs, PeerStatus, Phase, Proposal, Records, RecoveryAnswer, RecoveryStatement, RelayedBatch, Round, Timeout,
+    ValidatorId, Vote,
 };
 use rustc_hash::FxHashMap;
 
@@ -105,7 +105,7 @@ impl World {
 
     fn sign_vote(&mut self, node: NodeIndex, vote: Vote) -> Rc<Message> {
         self.vote_checker.record_prevote(&vote);
-        Rc::new(Message::Vote { vote: vote.sign(&self.chain_id, &self.nodes[node].key), proposal: None })
+        Rc::new(Message::Vote { vote: self.sign_in_incarnation(vote, &self.nodes[node].key), proposal: None })
     }
 
     fn flood_future_rounds(&mut self, node: NodeIndex) {
@@ -119,9 +119,7 @@ impl World {
             lane_head,
             is_diverged: false,
             can_vote: false,
-            is_clock_confirmed: false,
             swap_state: None,
-            observer_unusable: Default::default(),
         };
         let mut messages = vec![Rc::new(Message::Status(status))];
         for round in first_round..=first_round + (FLOOD_VOTE_COUNT - 1) {
@@ -133,7 +131,7 @@ impl World {
             messages.push(if self.rng.bool() {
                 self.sign_vote(node, vote)
             } else {
-                Rc::new(Message::Timeout(timeout.sign(&self.chain_id, &self.nodes[node].key)))
+                Rc::new(Message::Timeout(self.sign_in_incarnation(timeout, &self.nodes[node].key)))
             });
         }
         for receiver in 0..self.nodes.len() {
@@ -259,7 +257,7 @@ impl World {
                     is_abstaining: self.rng.bool(),
                     ..honest
                 };
-                let statement = statement.sign(&self.chain_id, &self.nodes[node].key);
+                let statement = self.sign_in_incarnation(statement, &self.nodes[node].key);
                 Some(Message::RecoveryAnswer(Box::new(RecoveryAnswer { statement, latest_vote: None })))
             }
             _ => None,
@@ -299,7 +297,7 @@ impl World {
             build_header(parent, &*self.verifier, proposal.round, block.header.time_ms + 1, &body).ok()?;
         let (block_hash, block) = (header.compute_hash(), Arc::new(Block { header, body }));
         self.record_block(block_hash, &block);
-        let proposal = Proposal { block_hash, ..*proposal }.sign(&self.chain_id, &self.nodes[node].key);
+        let proposal = self.sign_in_incarnation(Proposal { block_hash, ..*proposal }, &self.nodes[node].key);
         Some(Message::Proposal { proposal, block, justification: None })
     }
 

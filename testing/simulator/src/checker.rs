@@ -12,21 +12,27 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use crate::clients::FLOOD_AMOUNT;
 use crate::node::NodeIndex;
 use crate::quorum_oracle::{Support, Supporters, is_quorum, is_under_one_third};
+use crate::restart::RESTART_DELAY_MS;
 use crate::world::{START_UNIX_MS, World};
-use crate::{Checked, Counter, require};
+use crate::{Checked, Counter, Fault, require};
 
 pub struct Checker {
     /// Indexed by height.
     tips: Vec<Arc<ChainTip>>,
+    /// Indexed by height. `None` before rule version 4.
+    floors_ms: Vec<Option<u64>>,
     /// Every batch that any node has stored.
     batches: FxHashMap<Hash, Arc<Batch>>,
-    finalized_batches: FxHashSet<Hash>,
+    /// With their heights.
+    finalized_batches: FxHashMap<Hash, Height>,
     /// The batches finalized since the latest disk loss, with their heights. Backfill is outside the replica, so
     /// repeated disk losses could remove every copy of an older one.
     recent_batches: BTreeMap<Hash, Height>,
     /// The batches whose every synced copy a mass restore replaced, and that no node has stored since.
     pub destroyed_batches: FxHashSet<Hash>,
     receipt_heights: FxHashMap<TransactionId, Height>,
+    /// The latest time of a block that a restart has discarded.
+    max_discarded_time_ms: u64,
     pub max_time_lead_ms: u64,
     pub max_time_lag_ms: u64,
 }
@@ -35,11 +41,13 @@ impl Checker {
     pub fn new(genesis_tip: ChainTip) -> Self {
         Self {
             tips: vec![Arc::new(genesis_tip)],
+            floors_ms: vec![None],
             batches: FxHashMap::default(),
-            finalized_batches: FxHashSet::default(),
+            finalized_batches: FxHashMap::default(),
             recent_batches: BTreeMap::new(),
             destroyed_batches: FxHashSet::default(),
             receipt_heights: FxHashMap::default(),
+            max_discarded_time_ms: 0,
             max_time_lead_ms: 0,
             max_time_lag_ms: 0,
         }
@@ -53,6 +61,10 @@ impl Checker {
         &self.tips[height as usize]
     }
 
+    pub fn get_floor_at(&self, height: Height) -> Option<u64> {
+        self.floors_ms[height as usize]
+    }
+
     pub fn get_membership(&self) -> &Arc<Membership> {
         &self.get_tip().registry.membership
     }
@@ -62,7 +74,7 @@ impl Checker {
     }
 
     pub fn is_batch_finalized(&self, hash: &Hash) -> bool {
-        self.finalized_batches.contains(hash)
+        self.finalized_batches.contains_key(hash)
     }
 
     pub fn record_batch(&mut self, batch: &Arc<Batch>) -> Hash {
@@ -70,6 +82,15 @@ impl Checker {
         self.destroyed_batches.remove(&hash);
         self.batches.entry(hash).or_insert_with(|| Arc::clone(batch));
         hash
+    }
+
+    /// A manifest has discarded the blocks above `height`.
+    pub fn discard_blocks(&mut self, height: Height) {
+        let discarded = self.tips.drain(height as usize + 1..);
+        self.max_discarded_time_ms = discarded.map(|tip| tip.time_ms).fold(self.max_discarded_time_ms, u64::max);
+        self.finalized_batches.retain(|_, finalized_height| *finalized_height <= height);
+        self.recent_batches.retain(|_, finalized_height| *finalized_height <= height);
+        self.receipt_heights.retain(|_, receipt_height| *receipt_height <= height);
     }
 
     pub fn record_disk_loss(&mut self) {
@@ -110,11 +131,14 @@ impl World {
                 && (is_shared_execution || outputs.matches_result(&value.result)),
             "P1: the block, certificate, outputs and tip of node {node} at height {height} do not match"
         );
+        let expected_incarnation = self.get_incarnation_at(height);
+        require!(block.header.incarnation == expected_incarnation, "P1: node {node} finalized the discarded {value:?}");
         let membership = &parent.registry.membership;
         let mut supporters = Supporters::new();
         for vote in certificate.list_votes() {
             let validator = membership.get_active(vote.validator);
-            let is_signed = validator.is_some_and(|validator| vote.is_signed_by(&validator.key, &*self.verifier));
+            let is_signed = validator
+                .is_some_and(|validator| vote.is_signed_in(block.header.incarnation, &validator.key, &*self.verifier));
             require!(is_signed, "P1: node {node} finalized with the forged vote {vote:?}");
             supporters.insert(vote.validator, Support::from(&vote.content));
         }
@@ -133,7 +157,10 @@ impl World {
         require!(tip.result == expected_result, "P1: height {height} finalized a wrong result");
         for hash in batches.iter().map(|batch| batch.compute_hash()) {
             self.check_batch_durable(&hash, height)?;
-            require!(self.checker.finalized_batches.insert(hash), "batch {hash:?} is finalized twice");
+            require!(
+                self.checker.finalized_batches.insert(hash, height).is_none(),
+                "batch {hash:?} is finalized twice"
+            );
             self.checker.recent_batches.insert(hash, height);
         }
         let receipts = finalized.outputs.get_receipts();
@@ -144,10 +171,28 @@ impl World {
         let transaction_count: usize = batches.iter().map(|batch| batch.get_transactions().len()).sum();
         self.coverage.add_count(Counter::DuplicateSkipped, (transaction_count - receipts.len()) as u64);
         self.count_block(finalized, supporters)?;
+        if finalized.block.body.records_restart() {
+            let (floor_ms, expected_ms) = (finalized.outputs.get_floor_ms(), tip.time_ms / 1000 * 1000);
+            require!(
+                receipts.is_empty() && floor_ms.is_none_or(|floor_ms| floor_ms >= expected_ms),
+                "F13: block {height} has {} receipts and floor_ms {floor_ms:?}, expected none and {expected_ms}",
+                receipts.len()
+            );
+            let has_wrong_clocks =
+                [Fault::ClockSkew, Fault::ClockStep].iter().any(|fault| self.scenario.faults.contains(fault));
+            let max_created_ms = self.checker.max_discarded_time_ms + RESTART_DELAY_MS;
+            require!(
+                has_wrong_clocks || expected_ms > max_created_ms,
+                "F13: block {height} raises floor_ms to {expected_ms}, expected above {max_created_ms}"
+            );
+        }
         let (checker, unix_ms) = (&mut self.checker, START_UNIX_MS + self.now_ms);
         checker.max_time_lead_ms = checker.max_time_lead_ms.max(tip.time_ms.saturating_sub(unix_ms));
         checker.max_time_lag_ms = checker.max_time_lag_ms.max(unix_ms.saturating_sub(tip.time_ms));
         checker.tips.push(Arc::clone(tip));
+        checker.floors_ms.push(finalized.outputs.get_floor_ms());
+        let expired_count = self.clients.follow_block(&self.checker, tip, finalized.outputs.get_floor_ms());
+        self.coverage.add_count(Counter::OrderExpired, expired_count as u64);
         Ok(())
     }
 
@@ -178,12 +223,17 @@ impl World {
                 }
                 Operation::Declaration(_) => Counter::Swap,
                 Operation::Rejoin(_) => Counter::RejoinRecorded,
+                Operation::Restart(_) => Counter::RestartRecorded,
+                Operation::Activation(_) => Counter::StagedActivated,
                 Operation::Rotation(_) | Operation::ProvedRotation { .. } => Counter::KeyRotated,
                 Operation::Change(approved) => match approved.change.action {
                     ChangeAction::AddValidator(_) => Counter::ValidatorAdded,
                     ChangeAction::RemoveValidator(_) => Counter::ValidatorRemoved,
                     ChangeAction::SetStake { .. } => Counter::StakeChanged,
                     ChangeAction::Unjail(_) => Counter::ValidatorUnjailed,
+                    ChangeAction::SetRules(_) if self.checker.get_membership().get_rule_version() == 3 => {
+                        Counter::UpgradedFromVersion3
+                    }
                     ChangeAction::SetRules(_) => Counter::RulesUpgraded,
                     _ => Counter::ParametersChanged,
                 },

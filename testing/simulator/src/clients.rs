@@ -4,10 +4,12 @@ use std::collections::BTreeMap;
 
 use qledger_replica::Event;
 use qledger_types::{
-    Action, PaymentId, PublicKey, Records, Reference, Signature, Transaction, TransactionBody, TransactionId,
+    Action, ChainTip, OrderId, PaymentId, PublicKey, Records, Reference, Signature, Transaction, TransactionBody,
+    TransactionId,
 };
 
 use crate::Checked;
+use crate::checker::Checker;
 use crate::node::NodeIndex;
 use crate::world::{Task, World, trace};
 
@@ -15,6 +17,9 @@ const MAX_SUBMISSION_GAP_MS: u64 = 500;
 const RETRY_DELAY_MS: u64 = 2000;
 /// New transfers keep arriving for this long after the heal time.
 const TRAILING_LOAD_MS: u64 = 500;
+/// The documented bound on the floor's step in one block is the greater of these.
+const MAX_FLOOR_STEP_INTERVALS: u64 = 5;
+const MAX_FLOOR_STEP_MS: u64 = 1250;
 /// Distinguishes the transfers of a flood. All others have the amount 1.
 pub const FLOOD_AMOUNT: u64 = 2;
 
@@ -29,14 +34,58 @@ struct Submission {
 }
 
 pub struct Clients {
-    has_unique_bodies: bool,
+    rule_version: u16,
+    /// Of a new order: the latest block's time, or the floor during the pause after an upgrade.
+    created_ms: u64,
+    /// Of the latest block. `None` before the first block of rule version 4.
+    floor_ms: Option<u64>,
+    /// The floor that the latest upgrade or restart has set, or 0.
+    raised_floor_ms: u64,
     transaction_count: u64,
     pending: BTreeMap<Reference, Submission>,
 }
 
 impl Clients {
-    pub fn new(has_unique_bodies: bool) -> Self {
-        Self { has_unique_bodies, transaction_count: 0, pending: BTreeMap::new() }
+    pub fn new(genesis: &ChainTip) -> Self {
+        let (rule_version, created_ms) = (genesis.registry.membership.get_rule_version(), genesis.time_ms);
+        Self {
+            rule_version,
+            created_ms,
+            floor_ms: None,
+            raised_floor_ms: 0,
+            transaction_count: 0,
+            pending: BTreeMap::new(),
+        }
+    }
+
+    /// The upgrade to rule version 4 expires every pending transaction, and a restart those of earlier seconds (F13).
+    /// Both raise the floor to the current time, so the next orders lack a full lifetime above it, and a clock jump can
+    /// expire them (V41). Returns their count. Any other order must get a receipt.
+    pub fn follow_block(&mut self, checker: &Checker, tip: &ChainTip, floor_ms: Option<u64>) -> usize {
+        let membership = &checker.get_tip_at(tip.height - 1).registry.membership;
+        self.rule_version = tip.registry.membership.get_rule_version();
+        self.created_ms = tip.time_ms.max(floor_ms.unwrap_or(0));
+        let previous_floor_ms = std::mem::replace(&mut self.floor_ms, floor_ms);
+        let (Some(floor_ms), Some(rules)) = (floor_ms, &membership.rules) else { return 0 };
+        let get_created_ms = |pending: &Submission| pending.transaction.body.get_created_ms().unwrap_or(0);
+        let records_restart = tip.registry.membership.get_restart_height() == tip.height;
+        let Some(previous_floor_ms) = previous_floor_ms.filter(|_| !records_restart) else {
+            if tip.height > 1 || records_restart {
+                self.raised_floor_ms = floor_ms;
+            }
+            self.pending.retain(|_, pending| get_created_ms(pending) >= floor_ms);
+            return 0;
+        };
+        let interval_ms = u64::from(membership.parameters.block_interval_ms);
+        if floor_ms > previous_floor_ms + MAX_FLOOR_STEP_MS.max(MAX_FLOOR_STEP_INTERVALS * interval_ms) {
+            return 0;
+        }
+        let expired_ms = previous_floor_ms..floor_ms.min(self.raised_floor_ms + u64::from(rules.max_lifetime_ms));
+        let pending_count = self.pending.len();
+        self.pending.retain(|_, pending| {
+            !expired_ms.contains(&get_created_ms(pending)) || checker.find_receipt_height(&pending.id).is_some()
+        });
+        pending_count - self.pending.len()
     }
 
     pub fn build_transaction(&mut self) -> Transaction {
@@ -51,10 +100,10 @@ impl Clients {
         self.transaction_count += 1;
         let reference = Reference(u128::from(self.transaction_count).to_be_bytes());
         let (key, action) = (PublicKey::ZERO, Action::Transfer { to: 1, amount });
-        let body = if self.has_unique_bodies {
-            TransactionBody::new_unique(PaymentId { from: 0, reference }, key, action, 0, 1024)
-        } else {
-            TransactionBody::new(0, key, action, reference, 1024)
+        let body = match self.rule_version {
+            1 => TransactionBody::new(0, key, action, reference, 1024),
+            2 | 3 => TransactionBody::new_unique(PaymentId { from: 0, reference }, key, action, 0, 1024),
+            _ => TransactionBody::from_order(OrderId { from: 0, reference, created_ms: self.created_ms }, key, action),
         };
         // Transaction signatures are verified before the replica, which never reads them.
         Transaction { body, signature: Signature::ZERO }
@@ -77,7 +126,9 @@ impl World {
         self.clients.pending.retain(|_, pending| self.checker.find_receipt_height(&pending.id).is_none());
 
         let node = self.rng.usize(..self.nodes.len());
-        let status = self.get_status(node).filter(|status| status.is_caught_up && self.nodes[node].is_responsive());
+        let status = self
+            .get_status(node)
+            .filter(|status| status.caught_up_height.is_some() && self.nodes[node].is_responsive());
         let Some(status) = status else { return Ok(()) };
         if status.intake_capacity == 0 {
             self.coverage.add_count(crate::Counter::IntakeRefused, !self.nodes[node].is_byzantine);
@@ -86,7 +137,7 @@ impl World {
         let is_at_observer = status.validator.is_none();
         let retries = self.clients.pending.values().filter(|pending| self.needs_retry(pending));
         let mut transactions: Vec<Transaction> = retries.map(|pending| pending.transaction).collect();
-        if self.now_ms < self.scenario.heal_ms + TRAILING_LOAD_MS {
+        if self.now_ms < self.scenario.heal_ms + TRAILING_LOAD_MS || self.is_loaded_during_cuts(node) {
             transactions.extend((0..self.rng.u8(1..=4)).map(|_| self.clients.build_transaction()));
         }
         for transaction in transactions.iter().copied() {
@@ -108,7 +159,6 @@ impl World {
         self.now_ms >= pending.time_ms + RETRY_DELAY_MS
             && (pending.is_at_observer
                 || entry_node.is_byzantine
-                || self.is_standby(pending.node)
                 || entry_node.incarnation != pending.incarnation
                 || self.checker.get_membership().get_active(entry_node.validator).is_none())
     }

@@ -83,12 +83,19 @@ pub struct Resources {
     /// Replaces the model's `link_bytes_per_second`.
     link_bytes_per_second: Option<u64>,
     pub extra_delay_ms: u64,
+    pub cpu_time_percent: Option<u64>,
     pub uplink_us: u64,
     bulk_connections_us: rustc_hash::FxHashMap<NodeIndex, u64>,
     pub downlink_us: u64,
     message_core_us: u64,
     transaction_core_us: u64,
     pub traffic: Traffic,
+}
+
+impl Resources {
+    pub fn scale_cpu_time(&self, duration: u64) -> u64 {
+        duration * self.cpu_time_percent.unwrap_or(100) / 100
+    }
 }
 
 #[derive(Debug, Clone, Copy, Default)]
@@ -177,7 +184,8 @@ impl CostModel {
     ) -> (u64, Option<Reservation>) {
         resources.traffic.sent_bytes += cost.byte_count;
         let transfer_us = self.compute_transfer_us(resources, cost);
-        let written_us = reserve_time(&mut resources.message_core_us, now_ms * 1000, self.message_us);
+        let message_us = resources.scale_cpu_time(self.message_us);
+        let written_us = reserve_time(&mut resources.message_core_us, now_ms * 1000, message_us);
         let queued_us = self.reserve_link(&mut resources.uplink_us, written_us, transfer_us, cost);
         let sent_us = if cost.is_bulk { queued_us } else { written_us + transfer_us };
         let region_count = self.round_trips_ms.len();
@@ -202,13 +210,14 @@ impl CostModel {
         let downloaded_us = self.reserve_link(&mut resources.downlink_us, now_us, transfer_us, cost);
         let verification_us =
             cost.signature_count.min(1) * self.signature_us + cost.signature_count * self.batched_signature_us;
+        let [message_us, verification_us] = [self.message_us, verification_us].map(|us| resources.scale_cpu_time(us));
         let end_us = if cost.is_bulk {
             resources.traffic.received_bulk_count += 1;
-            let read_us = reserve_time(&mut resources.message_core_us, now_us, self.message_us).max(downloaded_us);
+            let read_us = reserve_time(&mut resources.message_core_us, now_us, message_us).max(downloaded_us);
             reserve_time(&mut resources.transaction_core_us, read_us, verification_us)
         } else {
             resources.traffic.received_control_count += 1;
-            reserve_time(&mut resources.message_core_us, now_us, self.message_us + verification_us)
+            reserve_time(&mut resources.message_core_us, now_us, message_us + verification_us)
         };
         let reservation =
             Reservation { sender: None, link_end_us: downloaded_us, next_duration_us: verification_us, end_us };

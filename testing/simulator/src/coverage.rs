@@ -16,14 +16,15 @@ define_counters! {
     Steps, FinalizedBlocks, FinalizedTransactions, SeedsWith4To7Validators, SeedsWith8To31Validators,
     SeedsWith32To319Validators, SeedsWith320Validators, SeedsWithDefaultSettingsAndRules,
     // Network, process and disk faults.
-    Delay, Loss, PhaseLoss, ConsensusLoss, Disconnect, Partition, OneWayPartition, Pause, ClockSkew, ClockStep,
+    Delay, Loss, PhaseLoss, ConsensusLoss, Disconnect, Partition, OneWayPartition, LinkCut, Pause, ClockSkew, ClockStep,
     SignerRestart, SlowDisk, Crash,
     CrashBetweenEffects, TotalPowerLoss, UnsyncedRecordLost, UnsyncedBatchLost, UnsyncedBlockLost, DiskRollback,
     EmptyDisk, CopiedDisk, MassRestore, SigningRecordLoss, LockedBlockDestroyed,
     // Executor faults and operator actions.
     ExecutorKill, WrongResult, ExecutorCrash, ExecutorHang, BadImport, ConsecutiveBug,
-    Swap, Patch, OperatorRejoin, RejoinRecorded, ValidatorAdded,
-    ValidatorRemoved, StakeChanged, ParametersChanged, ValidatorUnjailed, KeyRotated, RulesUpgraded,
+    Swap, Patch, OperatorRejoin, RejoinRecorded, RestartRecorded, ValidatorAdded,
+    ValidatorRemoved, StakeChanged, ParametersChanged, ValidatorUnjailed, KeyRotated, StagedActivated, RulesUpgraded,
+    UpgradedFromVersion3,
     // Byzantine behavior.
     TwinStarted, EquivocatingProposal, ColludingVote, WholeImplementationByzantine, ForkedBatch, WithheldBatch,
     WithheldCutProposed, FutureRoundFlood, LaneFlood, IntakeRefused, FinalizedFloodTransactions, ForgedBlock, FalseRecoveryAnswer,
@@ -32,11 +33,11 @@ define_counters! {
     SlowExecution, LimitedLink, SmallBatchLane, BatchDamaged, DamageDetected, SignerMoved, StandbyPrecommit,
     UnconfirmedRead, JoinerAdded,
     // Vote collectors.
-    VoteSentToOne, VoteBroadcast, CertificatePublished, ProposalRelayed, EarlyProposal,
+    VoteSentToOne, VoteBroadcast, CertificatePublished, ProposalRelayed, EarlyProposal, VoteRequested, VoteRelayed,
     // Reads.
     ReadAnswered, ReadAnsweredDuringHalt, ReadCutOff, ReadUndecided,
     // Protocol branches.
-    RoundFailed, RoundDeadlocked, TimeoutSigned, RoundCertificateSent, DisputeCertificateSent, DisputeRestored,
+    RoundFailed, RoundFailedAfterStart, RoundDeadlocked, TimeoutSigned, RoundCertificateSent, DisputeCertificateSent, DisputeRestored,
     FinalizedAfterRoundZero, FinalizedInRotationRound, FinalizedWithDeclaration, FinalizedOnStandingVotes,
     StandingSwapBegun, StandingSwapEnded,
     FinalizedOnCrossChecks, ValidBlockReproposed, DisputedBlockReproposed, LockedNilPrevote, UnlockedPrevote,
@@ -45,6 +46,7 @@ define_counters! {
     InvalidInputRejected, BlockFetched, StateInstalled,
     BatchesServed, BatchesDropped, BatchesResubmitted, IntakeForwarded,
     ForwardRefused, ForwardResubmitted, BatchRelayed, HeadersServed, TipsReported,
+    OrderExpired,
     DuplicateSkipped, ProgressDespiteByzantine, ProgressDespiteBug, PrevoteBeyondClockTolerance, PrevoteInExtension,
 }
 

@@ -14,6 +14,8 @@ use crate::{Counter, Coverage};
 #[derive(Clone, Default)]
 pub struct Disk {
     pub record: SignerRecord,
+    /// Empty unless the signer has a guard.
+    pub guard_record: Vec<u8>,
     pub disputed: Option<Arc<DisputedBlock>>,
     pub operations: Vec<Operation>,
     pub current_proposals: Vec<StoredProposal>,

@@ -5,13 +5,15 @@ use std::sync::Arc;
 
 use qledger_mempool::LaneLimits;
 use qledger_replica::{Effect, Event, Report, StoredCertificate};
-use qledger_types::{Batch, Choice, Hash, Message, PublicKey, ReadMessage, RelayedBatch};
+use qledger_types::{Batch, Choice, CollectorMessage, Hash, Message, PublicKey, ReadMessage, RelayedBatch};
 
 use crate::node::{Input, Node, NodeIndex};
 use crate::world::{World, trace};
 use crate::{Checked, Counter, require};
 
 const MAX_SLOW_SYNC_MS: u64 = 800;
+/// A new network's validators abstain in rounds of these heights, for a time that depends on the schedule (C19).
+const START_HEIGHT_COUNT: u64 = 2;
 
 impl World {
     pub fn draw_sync_delay_ms(&mut self, node: NodeIndex) -> u64 {
@@ -77,9 +79,19 @@ impl World {
                     if *has_signer { request.seal_batch(&self.chain_id, key) } else { Event::BatchSealed(None) };
                 self.schedule_event(node, self.scenario.signer_round_trip_ms, event);
             }
+            Effect::SignReadiness(readiness) => {
+                if self.nodes[node].has_signer {
+                    let signed = qledger_types::Signable::sign(readiness, &self.chain_id, &self.nodes[node].key);
+                    self.schedule_event(
+                        node,
+                        self.scenario.signer_round_trip_ms,
+                        Event::SubmitOperation(signed.into()),
+                    );
+                }
+            }
             Effect::StoreBatch { batch, ordinal } => {
                 let hash = self.checker.record_batch(&batch);
-                self.load_recorder.record_holder(hash, &batch, self.nodes.len(), self.now_ms);
+                self.load_recorder.record_holder(node, hash, &batch, self.nodes.len(), self.now_ms);
                 self.nodes[node].disk.store_batch(hash, batch);
                 let batch_count = self.nodes[node].disk.get_batch_count();
                 let batch_counts = &mut self.nodes[node].get_process().batch_counts;
@@ -207,6 +219,10 @@ impl World {
         self.inspect_message(node, &message)?;
         let counter = if peer.is_some() { Counter::VoteSentToOne } else { Counter::VoteBroadcast };
         self.coverage.add_count(counter, matches!(&message, Message::Vote { vote, .. } if vote.choice != Choice::Nil));
+        let is_relayed = matches!(&message, Message::Vote { vote, .. } if vote.validator != self.nodes[node].validator);
+        self.coverage.add_count(Counter::VoteRelayed, is_relayed && self.link_cuts.is_some());
+        let is_request = matches!(&message, Message::Collector(CollectorMessage::VoteRequest(_)));
+        self.coverage.add_count(Counter::VoteRequested, is_request);
         let process = self.nodes[node].process.as_ref().expect("only a running node has effects");
         let receivers: Vec<NodeIndex> = match peer {
             Some(peer) => process.connections.get(&peer).map(|connection| connection.node).into_iter().collect(),
@@ -228,6 +244,8 @@ impl World {
         if let Report::Stage { height, stage } = report {
             self.load_recorder.record_stage(node, height, stage, self.now_ms);
         }
+        let is_after_start = matches!(report, Report::RoundFailed { height, .. } if height > START_HEIGHT_COUNT);
+        self.coverage.add_count(Counter::RoundFailedAfterStart, is_after_start);
         let counter = match report {
             Report::InvalidInput { peer, reason } => {
                 let is_byzantine = self.nodes.iter().any(|sender| sender.public_key == peer && sender.is_byzantine);
@@ -261,7 +279,8 @@ impl World {
                 require!(is_possible, "node {node} reports its own vote at height {height} as foreign");
                 return Ok(());
             }
-            Report::KeptBranchMissing
+            Report::ManifestRequired
+            | Report::AllValidatorsRequired
             | Report::SignerRefused(_)
             | Report::SwapRevoked
             | Report::FirstVote { .. }

@@ -1,11 +1,13 @@
-//! Model executors. The state is a hash chain, and the receipts name the executed transactions.
+//! Model executors. The state is a hash chain, and the receipts name the executed transactions. Under rule
+//! version 4 they have a floor (V35, V40, V41), but seal no keys, which the replica never reads.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use qledger_replica::{Event, ExecutionRequest, ExecutorId};
 use qledger_types::{
-    Batch, Certificate, ExecutionResult, Hash, HashTag, Height, Outputs, Receipt, Records, Transaction, Value,
+    Batch, Certificate, ExecutionResult, Hash, HashTag, Height, MAX_CLOCK_SKEW_MS, OutputExtension, OutputSummary,
+    Outputs, Receipt, Records, Salt, Seal, Transaction, UPGRADE_PAUSE_MS, Value, WindowKey, WindowSettings,
 };
 
 use crate::node::{Input, NodeIndex};
@@ -40,7 +42,7 @@ fn build_receipt(chain_id: &Hash, transaction: &Transaction) -> Receipt {
         reference: body.reference,
         kind: body.kind,
         status: 0,
-        is_unique: 0.into(),
+        is_unique: body.get_created_ms().map_or(0, |_| u16::from(body.version)).into(),
         detail: 0.into(),
         reserved: [0; 2],
         from: body.from,
@@ -53,15 +55,51 @@ fn build_receipt(chain_id: &Hash, transaction: &Transaction) -> Receipt {
     }
 }
 
+fn build_outputs(receipts: Records<Receipt>, floor_ms: Option<u64>) -> Outputs {
+    let Some(window_floor) = floor_ms else { return Outputs::new(receipts, Records::default()) };
+    let summary = OutputSummary { salt: Salt::ZERO, supply: 0, window_floor };
+    let seal = Seal { start: WindowKey::ZERO, end: WindowKey::ZERO, keys: Records::default() };
+    Outputs::with_seal(
+        receipts,
+        Records::default(),
+        OutputExtension { summary, hold_changes: Records::default() },
+        seal,
+    )
+}
+
 impl World {
+    fn build_block_settings(&self, height: Height, time_ms: u64) -> Option<qledger_types::BlockSettings> {
+        let parent = self.checker.get_tip_at(height - 1);
+        parent.build_block_settings(
+            time_ms,
+            self.get_incarnation_at(height) > parent.registry.membership.get_incarnation(),
+        )
+    }
+
+    /// The floor before and after the block. `None` before rule version 4.
+    fn compute_floors(&self, height: Height, time_ms: u64) -> Option<(u64, u64)> {
+        let settings = self.build_block_settings(height, time_ms)?;
+        let WindowSettings::Floor { lifetime_ms, max_floor_step_ms, .. } = settings.window else { return None };
+        let target_ms = time_ms.saturating_sub(lifetime_ms.into());
+        let initial_ms = if height == 1 { target_ms } else { time_ms + UPGRADE_PAUSE_MS };
+        let floor_ms = self.checker.get_floor_at(height - 1).unwrap_or(initial_ms);
+        let limit_ms = if max_floor_step_ms == u32::MAX { u64::MAX } else { floor_ms + u64::from(max_floor_step_ms) };
+        Some((floor_ms, floor_ms.max(target_ms.min(limit_ms))))
+    }
+
     /// The correct execution of `batches` on top of the finalized state at `height - 1`.
     pub fn execute_block(&self, height: Height, time_ms: u64, batches: &[Arc<Batch>]) -> (ExecutionResult, Outputs) {
         let mut executed = BTreeSet::new();
-        let receipts = (batches.iter().flat_map(|batch| batch.get_transactions()))
+        let floors = self.compute_floors(height, time_ms);
+        let is_executable = |transaction: &&Transaction| match (floors, transaction.body.get_created_ms()) {
+            (Some((floor_ms, _)), Some(created_ms)) => (floor_ms..=time_ms + MAX_CLOCK_SKEW_MS).contains(&created_ms),
+            (floors, created_ms) => floors.is_none() && created_ms.is_none(),
+        };
+        let receipts = (batches.iter().flat_map(|batch| batch.get_transactions()).filter(is_executable))
             .map(|transaction| build_receipt(&self.chain_id, transaction))
             .filter(|receipt| self.checker.find_receipt_height(&receipt.id).is_none_or(|earlier| earlier >= height))
             .filter(|receipt| executed.insert(receipt.id));
-        let outputs = Outputs::new(receipts.collect(), Records::default());
+        let outputs = build_outputs(receipts.collect(), floors.map(|(_, floor_ms)| floor_ms));
         let parent_root = self.checker.get_tip_at(height - 1).result.state_root;
         let state = (parent_root, height, time_ms, outputs.build_result(Hash::ZERO));
         (outputs.build_result(Hash::from_value(HashTag::State, &state)), outputs)
@@ -91,6 +129,12 @@ impl World {
     ) -> Checked {
         let (height, stored_height) = (request.height, self.nodes[node].disk.get_height());
         require!(height == stored_height + 1, "node {node} executes height {height} on top of {stored_height}");
+        let expected = self.build_block_settings(height, request.time_ms);
+        require!(
+            request.settings == expected,
+            "node {node} executes with {:?}, expected {expected:?}",
+            request.settings
+        );
         let batches = self.load_batches(node, &request.batches)?;
         if let Some(model) = self.nodes[node].get_process().executors.get_mut(&executor) {
             model.queued = Some(Job { request, batches, with_outputs });
@@ -127,7 +171,8 @@ impl World {
                 let alter_receipt =
                     |receipt: &Receipt| Receipt { from_balance: u64::from(error_mask).into(), ..*receipt };
                 outputs =
-                    Outputs::new(outputs.get_receipts().iter().map(alter_receipt).collect(), Records::default()).into();
+                    build_outputs(outputs.get_receipts().iter().map(alter_receipt).collect(), outputs.get_floor_ms())
+                        .into();
                 result = outputs.build_result(result.state_root);
             }
             _ => {}
@@ -139,6 +184,7 @@ impl World {
         let mut delay_ms = self.rng.u64(1..=self.scenario.max_execution_ms);
         if let Some(model) = &self.scenario.cost_model {
             delay_ms += outputs.get_receipts().len() as u64 * model.execution_ns_per_transaction / 1_000_000;
+            delay_ms = self.nodes[node].resources.scale_cpu_time(delay_ms);
         }
         if !batches.is_empty() {
             delay_ms += self.nodes[node].execution_delay_ms;
@@ -183,6 +229,11 @@ impl World {
 
     pub fn commit_executors(&mut self, node: NodeIndex, certificate: &Certificate) {
         let value = certificate.value;
+        let executors = self.nodes[node].get_process().executors.iter();
+        let committed = executors.filter(|(_, model)| model.pending == Some(value)).map(|(executor, _)| *executor);
+        for executor in committed.collect::<Vec<_>>() {
+            self.schedule_event(node, 1, Event::ExecutorCommitted { executor, height: certificate.height });
+        }
         let contradicted = self.nodes[node].get_process().executors.extract_if(.., |_, model| {
             model.queued = None;
             model.pending.take().is_some_and(|pending| pending.block_hash == value.block_hash && pending != value)

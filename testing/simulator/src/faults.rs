@@ -138,6 +138,7 @@ impl World {
             ScriptedFault::SlowDisk { node } => self.nodes[node].slow_disk_until_ms = self.scenario.heal_ms,
             ScriptedFault::SetLink { node, bytes_per_second } => self.set_link_rate(node, bytes_per_second),
             ScriptedFault::SetDelay { node, delay_ms } => self.nodes[node].resources.extra_delay_ms = delay_ms,
+            ScriptedFault::SetCpuTime { node, percent } => self.nodes[node].resources.cpu_time_percent = Some(percent),
             ScriptedFault::Isolate { nodes, duration_ms } => {
                 for (inner, outer) in self.list_crossing_links(&nodes) {
                     self.network.impair_link(inner, outer, Impairment::Drop, self.now_ms + duration_ms);
@@ -155,6 +156,7 @@ impl World {
                 .list_crossing_links(&nodes)
                 .into_iter()
                 .for_each(|(inner, outer)| self.disconnect_nodes(inner, outer, 0)),
+            ScriptedFault::CloseConnection { nodes: [first, second] } => self.disconnect_nodes(first, second, 0),
             ScriptedFault::BackUp => (0..self.nodes.len()).for_each(|node| self.back_up_disk(node)),
             ScriptedFault::Restore { nodes, downtime_ms } => self.restore_copies(&nodes, downtime_ms),
             ScriptedFault::ReplaceBug(bug) => self.replace_bug(bug),
@@ -219,7 +221,7 @@ impl World {
             let headers = machine.disk.list_unfinalized_batches(self.checker.get_tip());
             destroyed_batches.extend(headers.iter().map(|header| header.compute_hash()));
             machine.disk = machine.backup.take().unwrap_or_default();
-            machine.disk.record.is_complete = false;
+            (machine.disk.record.is_complete, machine.disk.record.record_id) = (false, None);
             self.vote_checker.record_disk_loss(machine.validator, None);
             // No running process or intact disk need know of what these nodes signed above the chain's height.
             self.vote_checker.exempt_heights(machine.validator, self.checker.get_tip().height + 1);
@@ -301,6 +303,7 @@ impl World {
             // The record's file detects a file copy, but not a block-level snapshot.
             let is_snapshot = self.rng.bool();
             machine.disk.record.is_complete &= is_snapshot;
+            machine.disk.record.record_id.take_if(|_| !is_snapshot);
             if is_snapshot { Counter::DiskRollback } else { Counter::CopiedDisk }
         } else if self.rng.bool() {
             machine.disk = Disk::default();
@@ -310,8 +313,12 @@ impl World {
             Counter::SigningRecordLoss
         };
         self.coverage.increment_count(counter);
-        let record = &machine.disk.record;
-        self.vote_checker.record_disk_loss(validator, record.is_complete.then_some(record.used_slot.0));
+        let record = machine.disk.record.clone();
+        // A snapshot from before a manifest covers no slot of its incarnation, also if that manifest names its id.
+        let is_earlier = record.get_incarnation() < self.get_incarnation_at(qledger_types::Height::MAX);
+        let is_undetected = record.is_complete || (is_earlier && record.record_id.is_some());
+        self.vote_checker
+            .record_disk_loss(validator, is_undetected.then_some(if is_earlier { 0 } else { record.used_slot.0 }));
         self.checker.record_disk_loss();
         trace!(self, "node {node} suffers {counter:?}");
     }

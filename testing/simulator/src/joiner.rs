@@ -1,19 +1,19 @@
 //! Adds the spare node as the operator guide says, while another validator is down (C18).
 
-use qledger_registry::check_readiness;
+use qledger_registry::check_unstaged_action;
 use qledger_types::testing::build_entry;
-use qledger_types::{ChangeAction, ValidatorId};
+use qledger_types::{Change, ChangeAction, StagedAction, ValidatorId};
 
 use crate::node::NodeIndex;
 use crate::world::{Task, World, trace};
 use crate::{Counter, Fault};
 
-/// Nodes rightly refuse a joiner whose executor or clock is wrong, so the operators stop this long after the heal time.
+/// A joiner whose executor or clock is wrong rightly stays staged, so the operators stop this long after the heal time.
 const ADMISSION_TIMEOUT_MS: u64 = 10_000;
 
 #[derive(Clone)]
 pub enum Join {
-    /// `absent` is down, and the operators wait until the nodes admit `addition`.
+    /// `absent` is down, and the operators have yet to submit `addition`.
     Waiting {
         absent: ValidatorId,
         addition: ChangeAction,
@@ -79,24 +79,24 @@ impl World {
     pub fn advance_join(&mut self) {
         match self.join.clone() {
             Some(Join::Waiting { absent, addition }) => {
-                let is_admitted = |node| {
-                    let status = self.get_status(node).filter(|_| !self.nodes[node].is_byzantine);
-                    status.is_some_and(|status| {
-                        let joiner_key = self.nodes[self.scenario.stakes.len()].public_key;
-                        status.ready_nodes.iter().any(|ready| ready.key == joiner_key)
-                            && check_readiness(&status.membership, &addition, &status.ready_nodes).is_ok()
-                    })
-                };
-                let is_admitted = (0..self.scenario.stakes.len()).any(is_admitted);
+                // The node's check at submission. It counts no voters for an addition.
+                let action = StagedAction::Change(Change { sequence: 0, action: addition.clone() });
+                let is_admitted = check_unstaged_action(self.checker.get_membership(), &action, |_, _| true).is_ok();
                 if is_admitted && self.approve_change(addition) {
                     self.join = Some(Join::Submitted { absent });
-                } else if is_admitted || self.now_ms >= self.scenario.heal_ms + ADMISSION_TIMEOUT_MS {
+                } else {
                     self.finish_join(absent);
                 }
             }
             Some(Join::Submitted { absent }) if self.has_block_with_joiner() => {
                 self.coverage.increment_count(Counter::JoinerAdded);
                 self.finish_join(absent);
+            }
+            Some(Join::Submitted { absent })
+                if self.now_ms >= self.scenario.heal_ms + ADMISSION_TIMEOUT_MS
+                    && self.checker.get_membership().validators.len() == self.scenario.stakes.len() =>
+            {
+                self.finish_join(absent)
             }
             None if self.is_healed() && self.scenario.faults.contains(&Fault::Joiner) => {
                 self.finish_join(self.scenario.stakes.len() as ValidatorId)

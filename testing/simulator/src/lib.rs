@@ -14,6 +14,7 @@ mod effects;
 mod executor;
 mod faults;
 mod joiner;
+mod link_cuts;
 mod load;
 mod machine_faults;
 mod network;
@@ -22,7 +23,9 @@ mod operator;
 mod progress;
 mod quorum_oracle;
 mod reads;
+mod restart;
 mod scenario;
+mod shared_hosts;
 mod signer_host;
 mod small_batches;
 mod standby;
@@ -40,6 +43,7 @@ pub use load::{Load, LoadReport};
 pub use machine_faults::MachineFault;
 use rayon::prelude::*;
 pub use scenario::{Behavior, BugKind, ExecutorBug, FIRST_EXTENDED_SEED, Fault, Scenario, ScriptedFault};
+pub use signer_host::{RecordWrites, SignerFactory, SignerProgram, SignerStart};
 
 /// Describes a violated property.
 type Checked<T = ()> = Result<T, String>;
@@ -69,7 +73,12 @@ pub struct Outcome {
 
 /// Runs one scenario. `is_traced` prints its events to standard output.
 pub fn run_scenario(scenario: &Scenario, is_traced: bool) -> Outcome {
-    let mut world = world::World::new(scenario.clone(), is_traced);
+    run_scenario_with_signer(scenario, is_traced, signer_host::PLAIN_SIGNER)
+}
+
+/// Like [`run_scenario`], with `start_signer` for each start of a signer.
+pub fn run_scenario_with_signer(scenario: &Scenario, is_traced: bool, start_signer: SignerFactory) -> Outcome {
+    let mut world = world::World::new(scenario.clone(), is_traced, start_signer);
     let result = catch_unwind(AssertUnwindSafe(|| world.run_to_completion())).unwrap_or_else(|_| Err("panic".into()));
     let violation = result.err().map(|violation| format!("at {} ms: {violation}", world.now_ms));
     Outcome {

@@ -33,7 +33,14 @@ pub struct LoadReport {
     /// From the submission until over two thirds of the nodes hold a batch with the transfer.
     pub spread_p50_ms: u64,
     pub spread_p99_ms: u64,
-    /// The longest time from a proposal's arrival until a node that is not faulty held its batches.
+    /// Means at the entry nodes that are not faulty: from the submission to the batch, and from there to the proposal.
+    pub mean_batch_wait_ms: u64,
+    pub mean_proposal_wait_ms: u64,
+    /// Between the first finalizations of consecutive heights.
+    pub block_interval_p50_ms: u64,
+    pub block_interval_p99_ms: u64,
+    pub max_block_transaction_count: u64,
+    /// The longest time from a proposal's arrival until a node that is not faulty held its batches, or had fetched the block.
     pub max_batch_wait_ms: u64,
     /// Means over the nodes, during the load.
     pub control_messages_per_second: u64,
@@ -58,6 +65,12 @@ pub struct LoadRecorder {
     faulty_latencies_ms: Vec<u64>,
     holder_counts: FxHashMap<Hash, usize>,
     spread_times_ms: FxHashMap<Reference, u64>,
+    batch_waits_ms: FxHashMap<Reference, u64>,
+    first_proposal_times_ms: FxHashMap<(NodeIndex, Height), u64>,
+    /// From each submission until its entry node had the proposal.
+    proposal_latencies_ms: Vec<u64>,
+    /// The time of the first finalization, and the transaction count, of each block with a submitted transfer.
+    blocks: Vec<(u64, u64)>,
     /// Of each node, during the load.
     traffic: Vec<Traffic>,
 }
@@ -67,8 +80,22 @@ fn compute_percentile(mut samples: Vec<u64>, percent: usize) -> u64 {
     samples.get(samples.len() * percent / 100).copied().unwrap_or(0)
 }
 
+fn compute_mean(samples: impl ExactSizeIterator<Item = u64>) -> u64 {
+    let sample_count = samples.len().max(1) as u64;
+    samples.sum::<u64>() / sample_count
+}
+
 impl LoadRecorder {
-    pub fn record_holder(&mut self, hash: Hash, batch: &Batch, node_count: usize, now_ms: u64) {
+    pub fn record_holder(&mut self, holder: NodeIndex, hash: Hash, batch: &Batch, node_count: usize, now_ms: u64) {
+        // A sample, because every node stores every transaction.
+        for reference in batch.get_transactions().iter().step_by(16).map(|transaction| transaction.body.reference) {
+            if let Some((node, time_ms)) = self.submissions.get(&reference)
+                && *node == holder
+                && !self.faulty_nodes.contains(node)
+            {
+                self.batch_waits_ms.entry(reference).or_insert(now_ms - time_ms);
+            }
+        }
         let holder_count = self.holder_counts.entry(hash).or_default();
         *holder_count += 1;
         if *holder_count != node_count * 2 / 3 + 1 {
@@ -84,8 +111,15 @@ impl LoadRecorder {
     }
 
     pub fn record_stage(&mut self, node: NodeIndex, height: Height, stage: Stage, now_ms: u64) {
-        if stage <= Stage::BatchesResolved && self.submitted_count > 0 && !self.faulty_nodes.contains(&node) {
-            let proposal_ms = *self.proposal_times_ms.entry((node, height)).or_insert(now_ms);
+        if self.submitted_count == 0 || self.faulty_nodes.contains(&node) {
+            return;
+        }
+        if stage == Stage::ProposalReceived {
+            self.proposal_times_ms.insert((node, height), now_ms);
+            self.first_proposal_times_ms.entry((node, height)).or_insert(now_ms);
+        } else if matches!(stage, Stage::BatchesResolved | Stage::Finalized)
+            && let Some(proposal_ms) = self.proposal_times_ms.remove(&(node, height))
+        {
             self.max_batch_wait_ms = self.max_batch_wait_ms.max(now_ms - proposal_ms);
         }
     }
@@ -93,6 +127,8 @@ impl LoadRecorder {
     pub fn record_commit(&mut self, node: NodeIndex, height: Height, outputs: &Outputs, now_ms: u64) {
         if height > self.recorded_height {
             self.recorded_height = height;
+            let transaction_count = outputs.get_receipts().len() as u64;
+            self.blocks.extend((!self.submissions.is_empty()).then_some((now_ms, transaction_count)));
             for receipt in outputs.get_receipts() {
                 if let Some((entry_node, time_ms)) = self.submissions.remove(&receipt.reference) {
                     self.included.entry((height, entry_node)).or_default().push(time_ms);
@@ -103,6 +139,8 @@ impl LoadRecorder {
         if self.faulty_nodes.contains(&node) {
             return self.faulty_latencies_ms.extend(times_ms.into_iter().map(|time_ms| now_ms - time_ms));
         }
+        let proposal_ms = self.first_proposal_times_ms.remove(&(node, height)).unwrap_or(now_ms);
+        self.proposal_latencies_ms.extend(times_ms.iter().map(|time_ms| proposal_ms.saturating_sub(*time_ms)));
         self.latencies_ms.extend(times_ms.into_iter().map(|time_ms| (now_ms - time_ms, time_ms)));
     }
 
@@ -121,7 +159,8 @@ impl LoadRecorder {
         let list_rates = |get_count: fn(&Traffic) -> u64| {
             self.traffic.iter().map(move |traffic| get_count(traffic) * 1000 / duration_ms)
         };
-        let compute_mean = |get_count| list_rates(get_count).sum::<u64>() / self.traffic.len().max(1) as u64;
+        let mean_batch_wait_ms = compute_mean(self.batch_waits_ms.values().copied());
+        let block_intervals_ms = Vec::from_iter(self.blocks.windows(2).map(|pair| pair[1].0 - pair[0].0));
         LoadReport {
             p50_ms: get_percentile_ms(50),
             p99_ms: get_percentile_ms(99),
@@ -136,10 +175,16 @@ impl LoadRecorder {
             faulty_p99_ms: compute_percentile(self.faulty_latencies_ms.clone(), 99),
             spread_p50_ms: compute_percentile(self.spread_times_ms.values().copied().collect(), 50),
             spread_p99_ms: compute_percentile(self.spread_times_ms.values().copied().collect(), 99),
+            mean_batch_wait_ms,
+            mean_proposal_wait_ms: compute_mean(self.proposal_latencies_ms.iter().copied())
+                .saturating_sub(mean_batch_wait_ms),
+            block_interval_p50_ms: compute_percentile(block_intervals_ms.clone(), 50),
+            block_interval_p99_ms: compute_percentile(block_intervals_ms, 99),
+            max_block_transaction_count: self.blocks.iter().map(|(_, count)| *count).max().unwrap_or(0),
             max_batch_wait_ms: self.max_batch_wait_ms,
-            control_messages_per_second: compute_mean(|traffic| traffic.received_control_count),
-            bulk_messages_per_second: compute_mean(|traffic| traffic.received_bulk_count),
-            mean_upload_bytes_per_second: compute_mean(|traffic| traffic.sent_bytes),
+            control_messages_per_second: compute_mean(list_rates(|traffic| traffic.received_control_count)),
+            bulk_messages_per_second: compute_mean(list_rates(|traffic| traffic.received_bulk_count)),
+            mean_upload_bytes_per_second: compute_mean(list_rates(|traffic| traffic.sent_bytes)),
             max_upload_bytes_per_second: list_rates(|traffic| traffic.sent_bytes).max().unwrap_or(0),
         }
     }

@@ -2,10 +2,8 @@
 
 use std::ops::Range;
 
+use crate::link_cuts::SILENCE_TIMEOUT_MS;
 use crate::{Scenario, ScriptedFault};
-
-/// The mesh closes a silent session after this time.
-const SILENCE_TIMEOUT_MS: u64 = 3000;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
 pub enum MachineFault {

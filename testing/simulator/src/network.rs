@@ -88,11 +88,13 @@ impl Network {
 impl World {
     /// Whether both nodes run, one of them dials the other, and no twin rule separates them.
     pub fn should_connect(&self, first: NodeIndex, second: NodeIndex) -> bool {
+        // A new session needs the signer's signature, or the client key.
+        let can_authenticate =
+            [first, second].iter().all(|node| self.nodes[*node].has_signer || self.is_unassigned(*node));
         let (first, second) = (&self.nodes[first], &self.nodes[second]);
         let (Some(first_process), Some(second_process)) = (&first.process, &second.process) else { return false };
-        // A new session needs the signer's signature.
-        (first.has_signer && second.has_signer)
-            && first.validator != second.validator
+        can_authenticate
+            && (first.validator != second.validator || first.has_signer != second.has_signer)
             && (first.side == second.side || !(first.is_twin || second.is_twin))
             && ((first_process.validator_keys.contains(&second.public_key) && !self.is_joiner(first.validator))
                 || (second_process.validator_keys.contains(&first.public_key) && !self.is_joiner(second.validator))
@@ -109,7 +111,8 @@ impl World {
     }
 
     fn schedule_connection(&mut self, first: NodeIndex, second: NodeIndex) {
-        if !self.network.is_connected(first, second) && self.should_connect(first, second) {
+        let is_cut = self.link_cuts.is_some() && self.network.is_partitioned(first, second, self.now_ms);
+        if !is_cut && !self.network.is_connected(first, second) && self.should_connect(first, second) {
             let delay_ms = self.rng.u64(1..=MAX_CONNECT_DELAY_MS);
             self.schedule_task(delay_ms, Task::Connect(first, second));
         }

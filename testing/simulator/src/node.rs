@@ -6,13 +6,16 @@ use std::sync::Arc;
 
 use qledger_replica::{Boot, Effect, Event, ExecutorId, Now, Replica, ReplicaStatus};
 use qledger_types::testing::derive_validator_key;
-use qledger_types::{ChainTip, Hash, Height, Message, PublicKey, Round, SecretKey, StoredProposal, ValidatorId};
+use qledger_types::{
+    ChainTip, Hash, Height, Message, PublicKey, RULE_VERSION, Round, SecretKey, StoredProposal, ValidatorId,
+};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::cost_model::{MessageCost, Reservation};
 use crate::disk::Disk;
 use crate::executor::Executor;
 use crate::network::Connection;
+use crate::scenario::IMPLEMENTATION_COUNT;
 use crate::signer_host::SignerHost;
 use crate::world::{START_UNIX_MS, Task, World, trace};
 use crate::{Checked, Counter, require};
@@ -49,8 +52,6 @@ pub enum Input {
     SignerFinished {
         generation: u64,
     },
-    /// The remote signer has accepted this node's connection.
-    SignerConnected,
     /// The remote signer has refused this node, or has not answered it for too long.
     SignerLost,
 }
@@ -104,6 +105,8 @@ pub struct Node {
     /// The adversary treats the two sides differently.
     pub side: bool,
     pub is_retired: bool,
+    /// The next boot follows a state sync.
+    pub has_installed_state: bool,
     /// False while the validator's signer serves its other node.
     pub has_signer: bool,
     pub disk: Disk,
@@ -129,6 +132,7 @@ impl Node {
             is_twin: false,
             side,
             is_retired: false,
+            has_installed_state: false,
             has_signer: true,
             disk: Disk::default(),
             backup: None,
@@ -179,6 +183,8 @@ impl World {
         if machine.process.is_some() || machine.is_retired || self.is_absent(machine.validator) {
             return Ok(());
         }
+        self.select_role_key(node);
+        let restart = self.follow_restart(node)?;
         let signer = self.build_signer_host(node);
         let machine = &self.nodes[node];
         let (disk, tip) = (&machine.disk, ChainTip::clone(self.get_node_tip(node)));
@@ -199,6 +205,7 @@ impl World {
             operations: disk.operations.clone(),
             proposals: [&disk.current_proposals[..], &disk.lost_proposals].concat(),
             fork: None,
+            restart,
             nonce: self.rng.u64(..),
             secret: Hash::ZERO,
             tip,
@@ -225,7 +232,15 @@ impl World {
             fetched_state: None,
             tick_ms: u64::MAX,
         });
-        self.finish_step(node, effects)
+        self.finish_step(node, effects)?;
+        // A node tests its idle programs. Without warm cross-checks, its readiness for an upgrade needs them (C34).
+        for implementation in 0..IMPLEMENTATION_COUNT {
+            self.schedule_event(node, 1, Event::ProgramChecked { implementation, rule_version: Some(RULE_VERSION) });
+        }
+        if std::mem::take(&mut self.nodes[node].has_installed_state) && self.nodes[node].process.is_some() {
+            self.step_node(node, Event::StateInstalled)?;
+        }
+        Ok(())
     }
 
     /// Kills the process, drops unsynced writes, and boots the node again after `downtime_ms`.
@@ -325,8 +340,10 @@ impl World {
             }
             Input::SignerFinished { generation } if generation != process.signer.generation => return Ok(()),
             Input::SignerFinished { .. } => return self.finish_signer_request(node),
-            Input::SignerConnected => return self.connect_signer(node),
-            Input::SignerLost => return self.report_lost_signer(node),
+            Input::SignerLost => {
+                self.crash_node(node, 1);
+                return Ok(());
+            }
             Input::ExecutorFinished(executor) => return self.finish_executor_job(node, executor),
         };
         self.step_node(node, event)

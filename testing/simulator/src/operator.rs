@@ -3,17 +3,19 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use qledger_registry::preview_change;
+use qledger_registry::{preview_activation, preview_change};
 use qledger_replica::{Event, Settings, StandingSwap};
 use qledger_types::testing::{build_entry, derive_operator_key, derive_validator_key};
 use qledger_types::{
-    Approval, ApprovedChange, Change, ChangeAction, Declaration, Height, ImplementationId, Membership, Operation,
-    Parameters, Rejoin, Rotation, Rules, SecretKey, Signable, Signed, ValidatorId, Vote,
+    Approval, ApprovedChange, Change, ChangeAction, Declaration, Height, ImplementationId, ImplementationSet,
+    Membership, Operation, Parameters, Readiness, Rejoin, Rotation, Rules, SecretKey, Signable, Signed, StagedAction,
+    ValidatorId, Vote,
 };
 
 use crate::disk::Disk;
 use crate::node::NodeIndex;
 use crate::quorum_oracle::{Support, Supporters, is_quorum, is_under_one_third};
+use crate::restart::RESTART_DELAY_MS;
 use crate::scenario::{IMPLEMENTATION_COUNT, select_item};
 use crate::standby::SIGNER_TIMEOUT_MS;
 use crate::world::{World, trace};
@@ -90,7 +92,8 @@ impl World {
             StandingSwap::sign_declarations(&self.chain_id, &key, validator, IMPLEMENTATION_COUNT.into(), after_ms)
                 .expect("a key in memory always signs")
         });
-        let mut settings = Settings { standing_swap, ..self.scenario.settings.clone() };
+        let mut settings =
+            Settings { standing_swap, restart_delay_ms: RESTART_DELAY_MS, ..self.scenario.settings.clone() };
         if let Some(limits) = settings.fixed_lane_limits.filter(|_| self.scenario.has_unequal_settings && node % 3 == 1)
         {
             settings.backlog_limit = limits.backlog_count / 2;
@@ -146,7 +149,7 @@ impl World {
         let Some(status) = self.get_status(node).filter(|status| status.is_abstaining) else { return };
         let Some(validator) = status.validator else { return };
         let rejoin = Rejoin { validator, height: status.finalized_height + 1 };
-        let rejoin = rejoin.sign(&self.chain_id, &derive_operator_key(validator));
+        let rejoin = self.sign_in_incarnation(rejoin, &derive_operator_key(validator));
         if self.nodes[node].get_process().replica.check_rejoin(&rejoin).is_ok() {
             self.coverage.increment_count(Counter::OperatorRejoin);
             self.schedule_event(node, 1, Event::Rejoin(rejoin));
@@ -177,7 +180,9 @@ impl World {
         let spare_id = self.scenario.stakes.len() as ValidatorId;
         let jailed = membership.list_active().find(|(_, member)| member.is_jailed());
         let action = match (self.rng.u8(..6), jailed) {
-            (1 | 2 | 4, _) if membership.rules.is_none() => ChangeAction::SetRules(Rules::default().get_settings()),
+            (1 | 2 | 4, _) if membership.get_rule_version() < qledger_types::RULE_VERSION => {
+                ChangeAction::SetRules(Rules::default().get_settings())
+            }
             (0..2, _) if membership.validators.len() == usize::from(spare_id) => {
                 ChangeAction::AddValidator(build_entry(spare_id, self.rng.u8(..IMPLEMENTATION_COUNT), stake))
             }
@@ -214,9 +219,10 @@ impl World {
         self.retire_recorded_operations();
         self.install_keys();
         self.advance_join();
+        self.report_idle_programs()?;
+        self.restart_halted_chain();
         if self.is_healed() {
-            self.is_failover_requested &= self.has_standby_only_evidence();
-            self.move_signer(self.is_failover_requested, SIGNER_TIMEOUT_MS);
+            self.move_signer(false, SIGNER_TIMEOUT_MS);
             self.repair_network();
         }
         for (validator, declaration) in self.operator.declarations.clone() {
@@ -232,7 +238,20 @@ impl World {
             if requires_proof { operation.clone() } else { operation.strip_key_proof().into_owned() }
         });
         let change = self.operator.change.iter().map(|(operation, _)| operation.clone());
-        for operation in rotations.chain(change).collect::<Vec<_>>() {
+        let tip = self.checker.get_tip();
+        // As `membership submit --validator-key` does, because no node runs with a rotation's key before it is active.
+        let readiness = tip.registry.progress.staged.iter().filter_map(|action| {
+            let StagedAction::Rotation(rotation) = action else { return None };
+            let readiness = Readiness {
+                key: rotation.key,
+                action_hash: action.compute_hash(),
+                height: tip.height,
+                declaration: None,
+                attested: ImplementationSet(u8::MAX),
+            };
+            Some(readiness.sign(&self.chain_id, &derive_rotated_key(rotation.validator, rotation.sequence)).into())
+        });
+        for operation in rotations.chain(change).chain(readiness).collect::<Vec<_>>() {
             let index = self.rng.usize(..self.nodes.len());
             let node = &mut self.nodes[index];
             if node.is_responsive() && node.get_process().replica.check_operation(&operation).is_ok() {
@@ -242,9 +261,28 @@ impl World {
         Ok(())
     }
 
+    /// A real node always tests the programs that it does not run. Only a staged upgrade depends on a success (C34).
+    fn report_idle_programs(&mut self) -> Checked {
+        let rule_version = self.checker.get_membership().get_rule_version();
+        if self.operator.change.as_ref().is_none_or(|(_, next)| next.get_rule_version() <= rule_version) {
+            return Ok(());
+        }
+        for node in 0..self.nodes.len() {
+            for implementation in 0..IMPLEMENTATION_COUNT {
+                if self.nodes[node].is_responsive() {
+                    let rule_version = Some(qledger_types::RULE_VERSION);
+                    self.step_node(node, Event::ProgramChecked { implementation, rule_version })?;
+                }
+            }
+        }
+        Ok(())
+    }
+
     fn retire_recorded_operations(&mut self) {
         let membership = self.checker.get_membership().clone();
-        self.operator.change.take_if(|(_, next)| next.change_count <= membership.change_count);
+        let staged = self.checker.get_tip().registry.progress.staged.clone();
+        let is_staged = |validator| staged.iter().any(|action| action.get_rotated_validator() == validator);
+        self.operator.change.take_if(|(_, next)| next.change_count <= membership.change_count && !is_staged(None));
         // `next` predates the declarations recorded since the change was proposed, which are retired below.
         if let Some((_, next)) = &mut self.operator.change {
             for (next_member, member) in next.validators.iter_mut().zip(&membership.validators) {
@@ -259,7 +297,7 @@ impl World {
                     .is_none_or(|member| member.declaration_sequence < declaration.sequence)
         });
         self.operator.rotations.retain(|id, (_, sequence)| {
-            membership.get_active(*id).is_some_and(|member| member.rotation_count < *sequence)
+            membership.get_active(*id).is_some_and(|member| member.rotation_count < *sequence || is_staged(Some(*id)))
         });
     }
 
@@ -278,11 +316,12 @@ impl World {
     fn install_keys(&mut self) {
         let membership = self.get_durable_membership();
         for (validator, member) in membership.list_active() {
-            if self.nodes[usize::from(validator)].public_key != member.key {
+            if self.nodes[usize::from(validator)].public_key != member.key && !self.is_unassigned(validator.into()) {
                 let downtime_ms = self.draw_duration_ms();
                 self.crash_node(validator.into(), downtime_ms);
                 let node = &mut self.nodes[usize::from(validator)];
-                (node.public_key, node.key) = (member.key, derive_rotated_key(validator, member.rotation_count));
+                (node.public_key, node.key) =
+                    (member.key, derive_rotated_key(validator, member.former_keys.len() as u64));
             }
         }
     }
@@ -304,7 +343,30 @@ impl World {
         let must_be_recorded = |(id, declaration): (&ValidatorId, &Signed<Declaration>)| {
             Some(declaration.implementation) != self.get_node_faulty_implementation(usize::from(*id))
         };
-        declarations.iter().any(must_be_recorded) || change.is_some() || !rotations.is_empty()
+        let staged = &self.checker.get_tip().registry.progress.staged;
+        let excused_count = staged.iter().filter(|action| self.may_stay_staged(action)).count();
+        declarations.iter().any(must_be_recorded) || usize::from(change.is_some()) + rotations.len() > excused_count
+    }
+
+    /// C34: whether the activation of `action` needs the readiness of a validator with a permanent fault.
+    fn may_stay_staged(&self, action: &StagedAction) -> bool {
+        if !self.scenario.has_permanent_faults {
+            return false;
+        }
+        let (current, height) = (self.checker.get_membership(), self.checker.get_tip().height + 1);
+        // A later operation has made the action invalid.
+        let Ok(next) = preview_activation(current, height, action) else { return true };
+        let faulty = self.get_faulty_implementation();
+        let is_correct = |id: ValidatorId| {
+            let implementation = self.operator.get_declared(id).or(next.get_active(id).map(|each| each.implementation));
+            let is_byzantine = self.adversary.is_active() && self.scenario.byzantine.contains(&id);
+            !is_byzantine && implementation != faulty
+        };
+        // An upgrade also needs a margin, which any faulty validator can remove.
+        if next.get_rule_version() > current.get_rule_version() {
+            return !next.list_active().all(|(id, _)| is_correct(id));
+        }
+        !self.has_quorum(&next, !faulty.map_or(0, |implementation| 1 << implementation), is_correct)
     }
 
     /// P4: faults stay only while the correct validators can form a quorum without the faulty ones.

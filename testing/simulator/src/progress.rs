@@ -15,26 +15,29 @@ const REQUIRED_BLOCK_COUNT: Height = 3;
 impl World {
     /// Returns whether the run is complete, and fails if it is not by the timeout.
     pub fn check_progress(&mut self) -> Checked<bool> {
+        if let Some(cuts) = &self.link_cuts {
+            return self.check_progress_with_cuts(cuts);
+        }
         let healed_height = *self.healed_height.get_or_insert(self.checker.get_tip().height);
-        let Some(condition) = self.find_unmet_condition(healed_height).or_else(|| self.poll_unrecorded_offense())
+        if self.must_delay_link_cuts() {
+            return Ok(false);
+        }
+        let Some(condition) = self.find_unmet_condition(healed_height).or_else(|| self.find_unrecorded_offense())
         else {
             self.coverage.add_count(Counter::ProgressDespiteByzantine, self.adversary.is_active());
             self.coverage.add_count(Counter::ProgressDespiteBug, self.get_faulty_implementation().is_some());
-            return self.check_finalized_batches().map(|()| true);
+            return self.check_finalized_batches().map(|()| !self.start_link_cuts());
         };
         if self.now_ms < self.scenario.heal_ms + PROGRESS_TIMEOUT_MS {
             return Ok(false);
-        }
-        if self.is_locked_block_destroyed() {
-            self.coverage.increment_count(Counter::LockedBlockDestroyed);
-            return Ok(true);
         }
         (0..self.nodes.len()).for_each(|node| trace!(self, "node {node} has status {:?}", self.get_status(node)));
         Err(format!("no progress {PROGRESS_TIMEOUT_MS} ms after the heal: {condition}"))
     }
 
-    /// The only halt that P4 does not cover: the block may be final, and nobody can execute it (`docs/fault-model.md`).
-    fn is_locked_block_destroyed(&self) -> bool {
+    /// The block may be final, and nobody can execute it, so only a manifest ends this halt
+    /// (`docs/concepts/fault-model.md`).
+    pub fn is_locked_block_destroyed(&self) -> bool {
         let locks = self.nodes.iter().filter_map(|node| node.disk.record.lock.as_ref());
         let locks = locks.filter(|lock| lock.certificate.height == self.checker.get_tip().height + 1);
         let Some(lock) = locks.max_by_key(|lock| lock.certificate.round) else { return false };
@@ -45,10 +48,7 @@ impl World {
         })
     }
 
-    /// A standby without the signer has no peers, so its operator fails over if only it holds an offender's evidence.
-    /// Call this only once all other conditions hold, so that the failover cannot conceal a stalled primary.
-    fn poll_unrecorded_offense(&mut self) -> Option<String> {
-        self.is_failover_requested |= self.scenario.has_evidence_failover && self.has_standby_only_evidence();
+    fn find_unrecorded_offense(&self) -> Option<String> {
         let (_, proposal) = self.vote_checker.list_unrecorded_offenses(self.checker.get_membership()).next()?;
         Some(format!("P5: the evidence against {proposal:?} is not recorded"))
     }
@@ -58,8 +58,7 @@ impl World {
         if height < healed_height + REQUIRED_BLOCK_COUNT {
             return Some(format!("P4: the chain is halted at height {height}"));
         }
-        let mut honest_nodes =
-            (0..self.nodes.len()).filter(|node| !self.nodes[*node].is_byzantine && !self.is_standby(*node));
+        let mut honest_nodes = (0..self.nodes.len()).filter(|node| !self.nodes[*node].is_byzantine);
         if let Some(condition) = honest_nodes.find_map(|node| self.find_unmet_node_condition(node, healed_height)) {
             return Some(condition);
         }
@@ -74,7 +73,7 @@ impl World {
 
     fn find_unmet_node_condition(&self, node: NodeIndex, healed_height: Height) -> Option<String> {
         let machine = &self.nodes[node];
-        let Some(status) = self.get_status(node).filter(|status| status.is_caught_up) else {
+        let Some(status) = self.get_status(node).filter(|status| status.caught_up_height.is_some()) else {
             return Some(format!("node {node} does not answer clients"));
         };
         if machine.disk.synced_height < healed_height + REQUIRED_BLOCK_COUNT {

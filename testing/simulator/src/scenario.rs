@@ -16,10 +16,12 @@ const FULL_SIZE_PERIOD: u64 = 10_000;
 const FULL_SIZE_REMAINDER: u64 = 5000;
 /// The share of the seeds that run the default settings, with relays and collectors as in a network of full size.
 const DEFAULT_SETTINGS_PERCENT: u8 = 65;
-/// The share of the seeds whose genesis has rule version 1.
+/// The share of the seeds whose genesis has rule version 1, and of those with version 3.
 const VERSION_1_PERCENT: u8 = 10;
+const VERSION_3_PERCENT: u8 = 10;
 /// The share of the small networks in which one node is down for longer than its peers retain blocks.
 const LONG_OUTAGE_PERCENT: u8 = 6;
+const LINK_CUT_PERCENT: u8 = 30;
 /// Seeds from this one on also draw from [`Fault::EXTENDED`]. Lower ones keep the scenarios that tests and defects use.
 pub const FIRST_EXTENDED_SEED: u64 = 100_000_000;
 /// The share of those seeds that enable each extended fault.
@@ -165,6 +167,11 @@ pub enum ScriptedFault {
         node: usize,
         delay_ms: u64,
     },
+    /// Scales the cost model's CPU times for one node.
+    SetCpuTime {
+        node: usize,
+        percent: u64,
+    },
     /// Drops every message between `nodes` and the others.
     Isolate {
         nodes: Vec<usize>,
@@ -179,6 +186,10 @@ pub enum ScriptedFault {
     /// Closes every connection between `nodes` and the others.
     Disconnect {
         nodes: Vec<usize>,
+    },
+    /// Closes the connection between two nodes.
+    CloseConnection {
+        nodes: [usize; 2],
     },
     /// Copies the files of every node.
     BackUp,
@@ -236,7 +247,7 @@ pub struct Scenario {
     pub seed: u64,
     pub stakes: Vec<(ImplementationId, u64)>,
     pub settings: Settings,
-    /// Those of genesis. `None` for rule version 1, which [`Fault::MembershipChange`] may upgrade.
+    /// Those of genesis. `None` for rule version 1. [`Fault::MembershipChange`] may upgrade an earlier version.
     pub rules: Option<Rules>,
     /// Nodes serve only this many of their latest blocks.
     pub retained_block_count: Height,
@@ -268,8 +279,8 @@ pub struct Scenario {
     /// The bug and the Byzantine behavior outlast `heal_ms` if the other validators can form a quorum. Slow executors
     /// and limited links always do.
     pub has_permanent_faults: bool,
-    /// After `heal_ms`, the operator fails over if only the standby holds unrecorded evidence (known issue 1014).
-    pub has_evidence_failover: bool,
+    /// Once the network has recovered from the other faults, links are cut for good, but a quorum stays connected.
+    pub has_link_cuts: bool,
     pub small_batch_count: u64,
     /// It has a remote signer and a second node, which is the last one.
     pub standby_validator: Option<ValidatorId>,
@@ -315,7 +326,7 @@ impl Scenario {
             has_unequal_settings: false,
             standing_swap_after_ms: None,
             has_permanent_faults: false,
-            has_evidence_failover: true,
+            has_link_cuts: false,
             small_batch_count: 0,
             standby_validator: None,
         }
@@ -394,8 +405,10 @@ impl Scenario {
             scenario.draw_settings(rng, is_large);
         }
         scenario.behaviors.push(Behavior::CorruptCollector);
-        if rng.u8(..100) < VERSION_1_PERCENT {
-            scenario.rules = None;
+        match rng.u8(..100).checked_sub(VERSION_1_PERCENT) {
+            None => scenario.rules = None,
+            Some(..VERSION_3_PERCENT) => scenario.rules = Some(Rules { version: 3, ..Rules::default() }),
+            Some(_) => {}
         }
         if rng.u8(..100) < LONG_OUTAGE_PERCENT && !is_large {
             scenario.add_long_outage();
@@ -407,6 +420,7 @@ impl Scenario {
                 }
             }
         }
+        scenario.has_link_cuts = rng.u8(..100) < LINK_CUT_PERCENT;
         scenario
     }
 

@@ -5,15 +5,58 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use qledger_replica::Event;
-use qledger_signer::{Refusal, Request, Response, Signer, State, call_with_memberships};
-use qledger_types::{Hash, HashTag, SignerRecord};
+use qledger_signer::{Refusal, Request, Response, Signer, State, Status, call_with_memberships};
+use qledger_types::{Genesis, Hash, HashTag, SignatureVerifier, SignerRecord, SigningKey};
 
 use crate::node::{Input, NodeIndex};
 use crate::world::World;
 use crate::{Checked, Counter, require};
 
+/// The arguments of [`Signer::new`], and the bytes of a guard's record.
+pub struct SignerStart<'a> {
+    pub genesis: &'a Genesis,
+    pub key: Arc<dyn SigningKey>,
+    pub verifier: Arc<dyn SignatureVerifier>,
+    pub record: SignerRecord,
+    pub seed: Hash,
+    pub guard_record: &'a [u8],
+}
+
+/// The records that must be synced before a response.
+#[derive(Default)]
+pub struct RecordWrites {
+    pub signer: Option<SignerRecord>,
+    pub guard: Option<Vec<u8>>,
+}
+
+/// A signer, with or without a guard.
+pub trait SignerProgram {
+    fn get_status(&self) -> Status;
+
+    /// `Ok(None)` closes the connection, so that the node starts the signer again. An error is a violation.
+    fn handle_request(&mut self, request: Request, writes: &mut RecordWrites) -> Checked<Option<Response>>;
+}
+
+pub type SignerFactory = fn(SignerStart) -> Box<dyn SignerProgram>;
+pub const PLAIN_SIGNER: SignerFactory =
+    |start| Box::new(Signer::new(start.genesis, start.key, start.verifier, start.record, start.seed));
+
+impl SignerProgram for Signer {
+    fn get_status(&self) -> Status {
+        Signer::get_status(self)
+    }
+
+    fn handle_request(&mut self, request: Request, writes: &mut RecordWrites) -> Checked<Option<Response>> {
+        let Ok(response) = Signer::handle_request(self, request, |record| {
+            writes.signer = Some(record.clone());
+            Ok::<_, Infallible>(())
+        });
+        Ok(Some(response))
+    }
+}
+
 pub struct SignerHost {
-    signer: Signer,
+    signer: Box<dyn SignerProgram>,
     /// Distinguishes this connection's [`Input::SignerFinished`] from an earlier one's.
     pub generation: u64,
     requests: VecDeque<Request>,
@@ -21,8 +64,8 @@ pub struct SignerHost {
     is_started: bool,
     /// False while the signer serves another node.
     pub is_served: bool,
-    /// The response of the request in progress, and the record that must be synced before it.
-    completion: Option<(Response, Option<SignerRecord>)>,
+    /// The result of the request in progress, as for [`SignerProgram::handle_request`].
+    completion: Option<(Option<Response>, RecordWrites)>,
 }
 
 impl SignerHost {
@@ -36,8 +79,10 @@ impl World {
     pub fn build_signer_host(&mut self, node: NodeIndex) -> SignerHost {
         let (machine, generation) = (&self.nodes[node], self.rng.u64(..));
         let (key, seed) = (Arc::new(machine.key.clone()), Hash::from_value(HashTag::RecoveryNonce, &generation));
-        let signer = Signer::new(&self.genesis, key, self.verifier.clone(), machine.disk.record.clone(), seed);
-        let is_served = machine.has_signer;
+        let (record, guard_record) = (machine.disk.record.clone(), &machine.disk.guard_record[..]);
+        let (genesis, verifier) = (&self.genesis, self.verifier.clone());
+        let signer = (self.start_signer)(SignerStart { genesis, key, verifier, record, seed, guard_record });
+        let is_served = machine.has_signer || self.is_unassigned(node);
         SignerHost { signer, generation, requests: VecDeque::new(), is_started: false, is_served, completion: None }
     }
 
@@ -53,15 +98,14 @@ impl World {
         let Some(host) = machine.process.as_mut().map(|process| &mut process.signer) else { return Ok(()) };
         let Some(request) = host.requests.pop_front_if(|_| host.completion.is_none()) else { return Ok(()) };
         let (previous, disk) = (host.signer.get_status(), &machine.disk);
-        let mut unsynced_record = None;
-        let call = |request| {
-            host.signer.handle_request(request, |record| {
-                unsynced_record = Some(record.clone());
-                Ok::<_, Infallible>(())
-            })
+        let mut writes = RecordWrites::default();
+        let call = |request| host.signer.handle_request(request, &mut writes).map_err(Some)?.ok_or(None::<String>);
+        let response = match call_with_memberships(request, call, |epoch| disk.find_transition(epoch)) {
+            Err(Some(violation)) => return Err(format!("node {node}: {violation}")),
+            response => response.ok(),
         };
-        let Ok(response) = call_with_memberships(request, call, |epoch| disk.find_transition(epoch));
-        let (status, generation, must_sync) = (response.status, host.generation, unsynced_record.is_some());
+        let (status, generation) = (host.signer.get_status(), host.generation);
+        let must_sync = writes.signer.is_some() || writes.guard.is_some();
         // C17: a later height drops the lock, which only the durable block can replace.
         require!(
             status.height <= previous.height.max(disk.synced_height + 1),
@@ -70,16 +114,16 @@ impl World {
             disk.synced_height
         );
         // Only a foreign vote changes the signer's state while a request is on its way.
-        if let Err(
+        if let Some(Err(
             refusal @ (Refusal::Equivocation { .. }
             | Refusal::Locked { .. }
             | Refusal::MissingQuorum { .. }
             | Refusal::Invalid(_)),
-        ) = &response.result
+        )) = response.as_ref().map(|response| &response.result)
         {
             require!(machine.is_byzantine, "the signer of node {node} refused a request: {refusal}");
         }
-        host.completion = Some((response, unsynced_record));
+        host.completion = Some((response, writes));
         if (previous.state, status.state) == (State::Abstaining, State::Active) && previous.height == status.height {
             self.vote_checker.record_rejoin(machine.validator, status.height);
         }
@@ -90,17 +134,29 @@ impl World {
 
     pub fn finish_signer_request(&mut self, node: NodeIndex) -> Checked {
         let completion = self.nodes[node].get_process().signer.completion.take();
-        let (response, record) = completion.expect("each SignerFinished input has one request in progress");
-        if let Some(record) = record {
-            self.nodes[node].disk.record = record;
+        let (response, writes) = completion.expect("each SignerFinished input has one request in progress");
+        let disk = &mut self.nodes[node].disk;
+        if let Some(record) = writes.signer {
+            disk.record = record;
         }
-        self.step_node(node, Event::Signer(Box::new(response)))?;
+        if let Some(bytes) = writes.guard {
+            disk.guard_record = bytes;
+        }
+        if response.is_none() {
+            let host = &mut self.nodes[node].get_process().signer;
+            (host.requests, host.is_started) = (VecDeque::new(), false);
+        }
+        self.step_node(node, response.map_or(Event::SignerReset, |response| Event::Signer(Box::new(response))))?;
         self.start_signer_request(node)
     }
 
-    /// The write in progress reaches the disk half of the time.
+    /// Each write in progress reaches the disk half of the time.
     pub fn interrupt_signer(&mut self, node: NodeIndex) {
-        if let Some((_, Some(record))) = self.nodes[node].get_process().signer.completion.take() {
+        let Some((_, writes)) = self.nodes[node].get_process().signer.completion.take() else { return };
+        if let Some(bytes) = writes.guard.filter(|_| self.rng.bool()) {
+            self.nodes[node].disk.guard_record = bytes;
+        }
+        if let Some(record) = writes.signer {
             if self.rng.bool() {
                 self.nodes[node].disk.record = record;
             } else {

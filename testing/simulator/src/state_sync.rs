@@ -32,6 +32,7 @@ impl World {
             "P3: node {node} installs the state of height {height} at height {local_height}"
         );
         self.coverage.increment_count(Counter::StateInstalled);
+        self.nodes[node].has_installed_state = true;
         let disk = &mut self.nodes[node].disk;
         disk.sync_batches(disk.get_batch_count());
         disk.blocks = blocks;
@@ -52,7 +53,8 @@ mod tests {
 
     /// Counts the states that node 3 fetches when it has no blocks and is connected only to `peers`.
     fn count_fetched_states(peers: &[NodeIndex], is_healed: bool) -> usize {
-        let mut world = World::new(Scenario::build_fault_free(0, DEFAULT_STAKES.into()), false);
+        let mut world =
+            World::new(Scenario::build_fault_free(0, DEFAULT_STAKES.into()), false, crate::signer_host::PLAIN_SIGNER);
         world.run_to_completion().unwrap();
         world.scenario.heal_ms = if is_healed { 0 } else { u64::MAX };
         world.nodes[3].disk.blocks.clear();

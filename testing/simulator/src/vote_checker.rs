@@ -76,6 +76,11 @@ pub struct VoteChecker {
 }
 
 impl VoteChecker {
+    /// Every slot of a new incarnation is fresh, and the earlier one's evidence is void.
+    pub fn enter_incarnation(&mut self) {
+        *self = Self { blocks: std::mem::take(&mut self.blocks), ..Self::default() };
+    }
+
     pub fn record_prevote(&mut self, vote: &Vote) {
         if let (Phase::Prevote, Choice::Value(value)) = (vote.phase, vote.choice) {
             let supporters = self.prevotes.entry((vote.height, value)).or_default().entry(vote.round).or_default();

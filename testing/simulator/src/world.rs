@@ -56,13 +56,17 @@ pub struct World {
     pub genesis: Genesis,
     pub chain_id: Hash,
     pub verifier: Arc<MemoizingVerifier>,
+    pub start_signer: crate::SignerFactory,
     /// Validator `i` runs on node `i`. Twins and the standby follow.
     pub nodes: Vec<Node>,
     pub network: Network,
     pub adversary: Adversary,
     pub operator: Operator,
+    /// The manifests that the operators have signed, in order.
+    pub restarts: Vec<crate::restart::Restart>,
     pub small_lane: Option<crate::small_batches::SmallLane>,
     pub join: Option<crate::joiner::Join>,
+    pub link_cuts: Option<crate::link_cuts::LinkCuts>,
     pub clients: Clients,
     pub load_recorder: crate::load::LoadRecorder,
     /// The correct execution of each block, by its hash. Under a load, all executors share it.
@@ -72,8 +76,6 @@ pub struct World {
     pub coverage: Coverage,
     /// The height of the chain at the heal time.
     pub healed_height: Option<Height>,
-    /// After the heal time, the signer serves the standby only while this is set.
-    pub is_failover_requested: bool,
     pub is_traced: bool,
     tasks: BTreeMap<u64, VecDeque<Task>>,
     digest: FxHasher,
@@ -89,7 +91,7 @@ macro_rules! trace {
 pub(crate) use trace;
 
 impl World {
-    pub fn new(scenario: Scenario, is_traced: bool) -> Self {
+    pub fn new(scenario: Scenario, is_traced: bool, start_signer: crate::SignerFactory) -> Self {
         let mut rng = Rng::with_seed(scenario.seed);
         let mut genesis = build_genesis(&scenario.stakes, Hash::ZERO, 1);
         (genesis.time_ms, genesis.parameters.block_interval_ms) = (START_UNIX_MS, scenario.block_interval_ms);
@@ -118,20 +120,22 @@ impl World {
             implementation_delays_ms: BTreeMap::new(),
             chain_id,
             verifier: Arc::new(MemoizingVerifier::new(chain_id)),
+            start_signer,
             network: Network::new(nodes.len()),
             nodes,
             adversary: Adversary::new(&scenario),
             operator: Operator::default(),
+            restarts: Vec::new(),
             small_lane: None,
             join: None,
-            clients: Clients::new(scenario.rules.is_some()),
+            link_cuts: None,
+            clients: Clients::new(&genesis.build_tip()),
             load_recorder: Default::default(),
             executions: Default::default(),
             checker: Checker::new(genesis.build_tip()),
             vote_checker: VoteChecker::default(),
             coverage: Coverage::default(),
             healed_height: None,
-            is_failover_requested: false,
             is_traced,
             tasks: BTreeMap::new(),
             digest: FxHasher::default(),

@@ -143,22 +143,8 @@ fn configure_standby_witness(scenario: &mut Scenario) {
 }
 
 #[test]
-fn test_bug_988_evidence_of_a_standby_is_recorded_after_the_next_failover() {
+fn test_bug_1014_evidence_of_a_demoted_node_is_recorded_without_another_failover() {
     let coverage = run_schedules(8, configure_standby_witness);
     assert_eq!(coverage.get_count(Counter::DoubleProposalRecorded), 8);
-    assert_eq!(coverage.get_count(Counter::SignerMoved), 4 * 8);
-}
-
-#[test]
-#[should_panic(expected = "known issue 1014")]
-fn test_bug_1014_evidence_of_a_standby_is_recorded_without_a_failover() {
-    let summary = run_seeds(0..2, |seed| {
-        let mut scenario = Scenario::build_fault_free(seed, DEFAULT_STAKES.into());
-        configure_standby_witness(&mut scenario);
-        scenario.has_evidence_failover = false;
-        run_scenario(&scenario, false)
-    });
-    let violations = summary.violations;
-    assert!(violations.iter().all(|(_, violation)| violation.contains("P5: the evidence against")), "{violations:?}");
-    assert!(violations.is_empty(), "known issue 1014: {violations:?}");
+    assert_eq!(coverage.get_count(Counter::SignerMoved), 2 * 8);
 }

@@ -61,6 +61,19 @@ fn slow_or_paused_validator_keeps_p99_under_1600_ms() {
     }
 }
 
+/// Its connections stay open, so only its missing prevotes show that it would drop the batches.
+#[test]
+fn validator_without_recent_prevotes_relays_no_batch() {
+    let mut scenario = Scenario { block_interval_ms: 100, ..Scenario::build_loaded(0, VALIDATOR_COUNT, 1000, 2000) };
+    scenario.stakes[FAULTY_NODE].1 = 1;
+    let load = scenario.load.as_mut().unwrap();
+    load.entry_nodes.retain(|node| *node != FAULTY_NODE);
+    scenario.script = vec![(load.period_ms.start - 500, ScriptedFault::Pause { node: FAULTY_NODE, duration_ms: 2500 })];
+    let Outcome { violation, load_report: report, .. } = run_scenario(&scenario, false);
+    assert_eq!(violation, None);
+    assert!(report.spread_p99_ms < MAX_SPREAD_MS && report.max_batch_wait_ms < 10, "{report:?}");
+}
+
 /// The farthest region is 40 ms away.
 const MAX_SPREAD_MS: u64 = 50;
 
@@ -126,7 +139,8 @@ fn returning_region_with_small_windows_does_not_delay_blocks() {
     nodes.iter().for_each(|node| scenario.stakes[*node].1 = 1);
     let Outcome { violation, load_report: report, .. } = run_scenario(&scenario, false);
     assert_eq!(violation, None);
-    assert!(report.max_batch_wait_ms < 100 && report.window_p99_ms < 500, "{report:?}");
+    assert!(report.window_p99_ms < 500, "{report:?}");
+    assert!(report.max_batch_wait_ms < 100, "{report:?}");
 }
 
 /// The slow node's queues must drain at the restored rate, so its transfers wait for no longer than the fault lasts.

@@ -1,7 +1,9 @@
 //! Scenario families that force the faults behind a bug that the simulation found. Only the test of bug 1183 pins a
 //! generated seed: one RNG draws every delay, so any change in message order gives that seed another schedule.
 
-use qledger_simulator::{Behavior, BugKind, ExecutorBug, Fault, Scenario, ScriptedFault, run_scenario, run_seeds};
+use qledger_simulator::{
+    Behavior, BugKind, Counter, ExecutorBug, Fault, Scenario, ScriptedFault, run_scenario, run_seeds,
+};
 use qledger_types::testing::DEFAULT_STAKES;
 
 /// Runs `seed_count` seeds of the default network after `configure_scenario` has added its faults.
@@ -129,9 +131,8 @@ fn slow_validator_votes_during_a_flood_once_the_quorum_needs_it() {
     });
 }
 
-/// The others finalize each block, and stop serving its batches, before the validator without the lane requests them.
+/// The others finalize each block before the validator without the lane requests its batches.
 #[test]
-#[should_panic(expected = "known issue 979")]
 fn test_bug_979_validator_votes_while_a_lane_is_withheld_from_it() {
     assert_all_vote_during_flood(979, |scenario| {
         (scenario.block_interval_ms, scenario.heal_ms) = (200, 15_000);
@@ -141,12 +142,77 @@ fn test_bug_979_validator_votes_while_a_lane_is_withheld_from_it() {
     });
 }
 
-/// Node 1 restarts behind a permanent link limit of 100 kB/s, and then stays 5 heights behind with a recovering signer.
-/// No scripted scenario reproduces this yet. If the test stops panicking, check whether the seed still has those faults.
+/// With this seed, c2c08686 left node 1 five heights behind after a restart on a link of 100 kB/s. The seed no longer
+/// reproduces that, so a unit test of the replica's recovery forces its cause.
 #[test]
-#[should_panic(expected = "known issue 1183")]
 fn test_bug_1183_validator_with_a_limited_link_recovers_after_a_restart() {
-    let Some(violation) = run_scenario(&Scenario::generate(420_190_252, None), false).violation else { return };
-    assert!(violation.ends_with("after the heal: node 1 does not answer clients"), "unexpected violation {violation}");
-    panic!("known issue 1183 {violation}");
+    assert_eq!(run_scenario(&Scenario::generate(420_190_252, None), false).violation, None);
+}
+
+#[test]
+fn upgrade_is_activated_without_warm_cross_checks() {
+    let summary = run_seeds(0..8, |seed| {
+        let mut scenario = Scenario::build_fault_free(seed, DEFAULT_STAKES.into());
+        (scenario.rules, scenario.settings.warm_cross_checks) = (None, false);
+        scenario.faults = vec![Fault::MembershipChange];
+        run_scenario(&scenario, false)
+    });
+    assert_eq!(summary.violations, []);
+    assert!(summary.coverage.get_count(Counter::RulesUpgraded) > 0, "{:?}", summary.coverage);
+}
+
+#[test]
+fn test_bug_1430_joiner_is_added_while_the_chains_time_is_ahead() {
+    let summary = run_seeds(0..8, |seed| {
+        let mut scenario = Scenario::build_fault_free(seed, DEFAULT_STAKES.into());
+        let set_clocks = |skew_ms| ScriptedFault::SetClocks { nodes: (0..4).collect(), skew_ms };
+        scenario.script = vec![(0, set_clocks(3_600_000)), (2000, set_clocks(0))];
+        (scenario.faults, scenario.heal_ms) = (vec![Fault::Joiner], 20_000);
+        run_scenario(&scenario, false)
+    });
+    assert_eq!(summary.violations, []);
+    assert!(summary.coverage.get_count(Counter::JoinerAdded) > 0, "{:?}", summary.coverage);
+}
+
+/// After its pause, node 3 holds the batches of later blocks while it finalizes earlier ones.
+#[test]
+fn test_bug_1451_validator_with_a_slow_clock_keeps_unexpired_batches() {
+    assert_no_violation(16, |scenario| {
+        scenario.block_interval_ms = 200;
+        scenario.script = vec![
+            (0, ScriptedFault::SetClocks { nodes: vec![3], skew_ms: -3_600_000 }),
+            (3000, ScriptedFault::Pause { node: 3, duration_ms: 2000 }),
+            (9000, ScriptedFault::SetClocks { nodes: vec![3], skew_ms: 0 }),
+        ];
+    });
+}
+
+#[test]
+fn test_bug_1540_joiner_is_added_while_a_validator_claims_a_false_height() {
+    let summary = run_seeds(0..16, |seed| {
+        let mut scenario = Scenario::build_fault_free(seed, DEFAULT_STAKES.into());
+        (scenario.byzantine, scenario.behaviors) = ([1].into(), vec![Behavior::Flood]);
+        // Without validator 1, the new quorum needs most joiners.
+        scenario.bug = Some(ExecutorBug { implementation: 1, kind: BugKind::WrongStateRoot, start_ms: 0 });
+        (scenario.faults, scenario.has_permanent_faults) = (vec![Fault::MembershipChange], true);
+        run_scenario(&scenario, false)
+    });
+    assert_eq!(summary.violations, []);
+    assert!(summary.coverage.get_count(Counter::ValidatorAdded) > 0, "{:?}", summary.coverage);
+}
+
+/// Seed 3 also showed bug 1541.
+#[test]
+fn clock_jump_after_the_upgrade_gives_every_order_a_receipt_or_an_expiry() {
+    let summary = run_seeds(0..24, |seed| {
+        let mut scenario = Scenario::build_fault_free(seed, DEFAULT_STAKES.into());
+        (scenario.rules, scenario.faults, scenario.heal_ms) = (None, vec![Fault::MembershipChange], 12_000);
+        // An order expires if it arrives while the first block after the jump is being decided.
+        scenario.max_latency_ms = 200;
+        let jump = ScriptedFault::SetClocks { nodes: (0..4).collect(), skew_ms: 3_600_000 };
+        scenario.script = vec![(5000 + 250 * seed, jump)];
+        run_scenario(&scenario, false)
+    });
+    assert_eq!(summary.violations, []);
+    assert!(summary.coverage.get_count(Counter::OrderExpired) > 0, "{:?}", summary.coverage);
 }

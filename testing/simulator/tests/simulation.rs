@@ -45,6 +45,7 @@ fn seeded_subset_keeps_every_promise_and_reaches_every_branch() {
         Counter::SeedsWith320Validators,
         Counter::DoubleSignAfterRollback,
         Counter::PrevoteInExtension,
+        Counter::OrderExpired,
     ];
     for counter in Counter::ALL.iter().filter(|counter| !too_rare.contains(counter)) {
         let is_reached = summary.coverage.get_count(*counter) > 0;

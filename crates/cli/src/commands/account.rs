@@ -4,7 +4,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use qledger_schema::Amount;
-use qledger_types::{AccountId, Action, FreezeDirection, MAX_MEMBERS, MemberId, PublicKey};
+use qledger_types::{AccountId, Action, AssetId, FreezeDirection, MAX_ASSETS, MAX_MEMBERS, MemberId, PublicKey};
 
 use super::key::parse_public_key;
 use crate::sending::{SendOptions, send_action};
@@ -24,6 +24,9 @@ pub enum Command {
         /// Open an empty account of this member, within its quota
         #[arg(long, value_name = "ID", conflicts_with = "amount", value_parser = clap::value_parser!(MemberId).range(MEMBER_IDS))]
         member: Option<MemberId>,
+        /// The asset of the member's new account, by its id in `qledger membership list` [default: 0]
+        #[arg(long, value_name = "ID", conflicts_with = "amount", value_parser = clap::value_parser!(AssetId).range(0..MAX_ASSETS as i64))]
+        asset: Option<AssetId>,
         #[command(flatten)]
         change: KeyChange,
     },
@@ -52,7 +55,7 @@ pub enum Command {
         #[command(flatten)]
         options: SendOptions,
     },
-    /// As its member, allow an account's debits and credits. This also admits a joined account to the member's hold quota
+    /// As its member, allow an account's debits and credits. This also admits a joined account, to the member's hold quota and to a closed perimeter
     Unfreeze {
         #[command(flatten)]
         target: MemberTarget,
@@ -104,8 +107,8 @@ fn build_freeze(to: AccountId, only: Option<Direction>, is_frozen: bool) -> Acti
 
 pub fn run_command(command: Command) -> Result<ExitCode> {
     let (from, action, options) = match command {
-        Command::Open { from, member: Some(member), change, .. } => {
-            (from, Action::OpenMemberAccount { member, key: change.new_key }, change.options)
+        Command::Open { from, member: Some(member), asset, change, .. } => {
+            (from, Action::OpenMemberAccount { member, asset: asset.unwrap_or(0), key: change.new_key }, change.options)
         }
         Command::Open { from, amount, change, .. } => (
             from,

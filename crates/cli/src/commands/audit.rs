@@ -3,7 +3,7 @@
 mod branch;
 mod checks;
 mod progress;
-mod source;
+pub(super) mod source;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -148,6 +148,9 @@ pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
         sum_counts(|report| report.rejected_count)
     );
     print_line!("  supply        {} in {} accounts, changed only by the issuer", last.supply, last.account_count);
+    for (code, supply) in &last.other_supplies {
+        print_line!("  supply        {supply} of {code} in addition, changed only by its issuer");
+    }
     let value = last.certified.certificate.value;
     print_line!("  block hash    {}\n  state root    {}", value.block_hash, value.result.state_root);
     print_line!("  trusted header {trusted_header}");
@@ -420,6 +423,9 @@ impl Auditor {
             }
             Err(error) => return self.confirm_descendant(last, trusted)?.map(|text| (last.height, text)).ok_or(error),
         };
+        if confirmation.is_linked {
+            return Ok((last.height, confirmation.text));
+        }
         let is_online = confirmation.is_online || self.anchor.has_node_header;
         if has_node_link || is_online && self.link_to_nodes(&mut source, last)? {
             return Ok((last.height, confirmation.text));

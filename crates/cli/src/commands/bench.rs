@@ -40,11 +40,11 @@ pub struct Arguments {
     /// Sign this many transfers at once. Their senders share a key: see `devnet --custody-keys`
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=MAX_UNIT_TRANSACTIONS as i64))]
     bulk: u16,
-    /// Fail under rule version 1, where transfers have no payment id
-    #[arg(long)]
+    /// Has no effect, because every transfer is an order with a reference
+    #[arg(long, hide = true)]
     unique: bool,
     /// Send each transfer by its own call of the Rust client, which selects the node and verifies the receipt
-    #[arg(long, conflicts_with_all = ["bulk", "lifetime"])]
+    #[arg(long, conflicts_with = "bulk")]
     single: bool,
     /// Account reads per second, beside the transfers
     #[arg(long, value_name = "N", default_value_t = 0)]
@@ -70,9 +70,6 @@ pub struct Arguments {
     /// Requests that wait for results at once; further results come from the certified blocks
     #[arg(long, value_name = "N", default_value_t = BenchOptions::default().max_waiting_requests)]
     max_waiting: usize,
-    /// Heights from signing to expiry [default: the clients' lifetime]
-    #[arg(long, value_name = "HEIGHTS")]
-    lifetime: Option<u64>,
     /// Signing threads, and as many I/O threads
     #[arg(long, value_name = "N", default_value_t = BenchOptions::default().thread_count)]
     threads: usize,
@@ -103,9 +100,7 @@ pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
         stall_timeout: Duration::from_millis(arguments.stall_ms.into()),
         drain_timeout: Duration::from_secs(arguments.drain_timeout),
         max_waiting_requests: arguments.max_waiting,
-        lifetime: arguments.lifetime,
         bulk_size: arguments.bulk.into(),
-        is_unique: arguments.unique,
         is_single: arguments.single,
         has_retries,
         keeps_results: receipts_file.is_some(),
@@ -133,7 +128,7 @@ pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
         seed.iter().for_each(|seed| print_line!("seed        {seed}"));
         print_report(&output.report);
     }
-    Ok(convert_to_exit_code(output.report.check.passed && output.report.unresolved == 0))
+    Ok(convert_to_exit_code(output.report.check.passed && output.report.unresolved + output.report.expired == 0))
 }
 
 fn build_target(network: &NetworkArguments) -> Result<Target> {
@@ -169,7 +164,7 @@ fn build_rows(arguments: &Arguments, target: &Target, seed: u64) -> Result<Sched
         rate: arguments.rate.context("--rate or --trace is required")?.into(),
         seconds: arguments.seconds,
         seed,
-        account_count: target.genesis.account_count.try_into()?,
+        account_count: qledger_load::bank_layout::count_funded_accounts(&target.genesis).try_into()?,
         node_count,
     })?;
     let has_retries = arguments.shape == Shape::Retries;

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use futures_util::TryStreamExt;
 use qledger_client::Client;
 use qledger_schema::{BalanceView, ExportFormat, ExportRow, MemberEntry, MemberSnapshot};
-use qledger_types::{AccountId, Height, MemberId};
+use qledger_types::{AccountId, AssetId, Height, MemberId};
 
 use crate::connection::{NetworkArguments, run_async};
 use crate::output::{print_json, print_line, write_stdout_bytes};
@@ -23,8 +23,14 @@ pub enum Command {
         #[command(flatten)]
         read: ReadArguments,
     },
-    /// Show the verified sum of all balances and holds
-    Supply(ReadArguments),
+    /// Show the verified sum of an asset's balances and holds
+    Supply {
+        /// The asset's id in `qledger membership list`
+        #[arg(long, value_name = "ID", default_value_t = 0)]
+        asset: AssetId,
+        #[command(flatten)]
+        read: ReadArguments,
+    },
     /// Print all of a member's verified balances as CSV
     Balances(MemberArguments),
     /// Print all of a member's verified open holds as CSV
@@ -123,7 +129,7 @@ async fn write_statement(
 
 pub fn run_command(command: Command) -> Result<ExitCode> {
     let read = match &command {
-        Command::Height(read) | Command::Supply(read) | Command::Balance { read, .. } => read,
+        Command::Height(read) | Command::Supply { read, .. } | Command::Balance { read, .. } => read,
         Command::Balances(arguments) | Command::Holds(arguments) | Command::Statement { arguments, .. } => {
             &arguments.read
         }
@@ -142,10 +148,16 @@ pub fn run_command(command: Command) -> Result<ExitCode> {
                     );
                 }
             },
-            Command::Supply(_) => match client.get_supply(height).await? {
-                supply if read.json => print_json(&serde_json::json!({"height": height, "supply": supply}))?,
-                supply => print_line!("supply {supply}, verified at height {height}"),
-            },
+            Command::Supply { asset, .. } => {
+                let (height, supply) = match read.at {
+                    Some(_) => (height, client.get_asset_supply(*asset, height).await?),
+                    None => client.get_latest_supply(*asset).await?,
+                };
+                match read.json {
+                    true => print_json(&serde_json::json!({"height": height, "supply": supply}))?,
+                    false => print_line!("supply {supply}, verified at height {height}"),
+                }
+            }
             Command::Balances(arguments) => {
                 write_table(format, height, &arguments.read_snapshot(client, height).await?.balances)?
             }

@@ -7,11 +7,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use qledger_client::TransactionOutcome;
-use qledger_devnet::{Devnet, LaunchOptions, Layout, Manifest, NetworkOptions, generate_network_for_hosts};
+use qledger_devnet::{Devnet, Gateways, LaunchOptions, Layout, Manifest, NetworkOptions, generate_network_for_hosts};
 use qledger_execution::ExecutorProcess;
+use qledger_load::bank_layout::{BankLayout, count_funded_accounts};
 use qledger_load::genesis_state::prepare_assigned_checkpoint;
 use qledger_load::keys::KeyAssignment;
-use qledger_types::{Action, Genesis, Hash, Parameters};
+use qledger_types::{AccountId, Action, AssetId, Genesis, Hash, MAX_MEMBERS, MemberId, Parameters, PublicKey};
 
 use super::executor::resolve_program;
 use super::membership::rules::GenesisRuleArguments;
@@ -23,6 +24,8 @@ use crate::signals::Interrupts;
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
 const DEMO_TIMEOUT: Duration = Duration::from_secs(30);
+/// In whole units of each currency.
+const BANK_OPENING_BALANCE: u64 = 1_000_000;
 const MAX_LISTED_NODES: usize = 16;
 
 #[derive(clap::Args)]
@@ -36,6 +39,10 @@ pub struct Arguments {
     /// Settle one transfer, show its verified receipt and exit
     #[arg(long)]
     demo: bool,
+    /// Also run this many member banks, each with a gateway and a funded account in each asset. Without --members, it
+    /// implies --members N --assets EUR=2,USD=2
+    #[arg(long, value_name = "N", default_value_t = 0, value_parser = clap::value_parser!(u8).range(..=8))]
+    gateways: u8,
     #[command(flatten)]
     network: NetworkSettings,
 }
@@ -74,6 +81,13 @@ struct NetworkSettings {
     /// Spread the accounts over this many keys [default: one key per account]
     #[arg(long, value_name = "N")]
     custody_keys: Option<NonZeroU32>,
+    /// Register this many members, give them the accounts in turn, and close the perimeter [default: none]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(MemberId).range(1..=MAX_MEMBERS as i64))]
+    members: Option<MemberId>,
+    /// The assets and their decimals. Each gets an issuer, and each but the first an empty account of every member
+    /// [default: EUR=2]
+    #[arg(long, value_name = "CODE=SCALE", value_delimiter = ',', requires = "members", value_parser = parse_assignment::<u8>)]
+    assets: Vec<(String, u8)>,
     /// Run this program for one implementation, instead of the built-in executor; repeatable
     #[arg(long, value_name = "NAME=PATH", value_parser = parse_assignment::<PathBuf>)]
     executor: Vec<(String, PathBuf)>,
@@ -116,6 +130,7 @@ impl NetworkSettings {
             shares,
             stakes: None,
             account_count: self.accounts.unwrap_or(defaults.account_count),
+            banks: self.build_banks().unwrap_or_default(),
             keys: KeyAssignment { custody_key_count: self.custody_keys },
             parameters: Parameters {
                 block_interval_ms: self.block_interval_ms.unwrap_or(defaults.parameters.block_interval_ms),
@@ -126,6 +141,11 @@ impl NetworkSettings {
             checkpoint_path: self.checkpoint.clone(),
             cores_per_node: self.cores_per_node,
         }
+    }
+
+    fn build_banks(&self) -> Option<BankLayout> {
+        let assets = if self.assets.is_empty() { vec![("EUR".into(), 2)] } else { self.assets.clone() };
+        Some(BankLayout { member_count: self.members?, assets })
     }
 
     /// The highest version that every `--executor` program implements. A node reports one that cannot start.
@@ -143,7 +163,8 @@ impl NetworkSettings {
         for (option, requested, existing) in [
             ("--custody-keys", self.custody_keys.map(|count| count.get().into()), key_count),
             ("--validators", self.validators.map(|count| count as u64), genesis.validators.len() as u64),
-            ("--accounts", self.accounts.map(u64::from), genesis.account_count),
+            ("--accounts", self.accounts.map(u64::from), count_funded_accounts(genesis)),
+            ("--members", self.members.map(u64::from), BankLayout::from_genesis(genesis).member_count.into()),
             ("--block-interval-ms", self.block_interval_ms.map(u64::from), block_interval_ms.into()),
             ("--min-implementations", self.min_implementations.map(u64::from), min_implementations.into()),
             (
@@ -161,6 +182,10 @@ impl NetworkSettings {
         ensure!(
             has_same_limits,
             "the existing devnet has other rule limits; use `membership propose rules` or another --dir"
+        );
+        ensure!(
+            self.assets.is_empty() || self.assets == BankLayout::from_genesis(genesis).assets,
+            "--assets differs from those of the existing devnet; use `membership propose asset` or another --dir"
         );
         if !self.stake.is_empty() {
             let existing = genesis.validators.iter().map(|validator| {
@@ -190,7 +215,15 @@ impl NetworkSettings {
     }
 }
 
-pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
+pub fn run_command(mut arguments: Arguments) -> Result<ExitCode> {
+    if let gateway_count @ 1.. = MemberId::from(arguments.gateways) {
+        let is_resumed =
+            arguments.dir.as_deref().map(Layout::new).transpose()?.is_some_and(|layout| layout.has_network());
+        if arguments.network.members.is_none() && !is_resumed {
+            arguments.network.members = Some(gateway_count);
+            arguments.network.assets = vec![("EUR".into(), 2), ("USD".into(), 2)];
+        }
+    }
     match &arguments.command {
         None => return run_devnet(&arguments),
         Some(Command::Checkpoint { accounts, custody_keys, path }) => {
@@ -231,10 +264,13 @@ fn run_devnet(arguments: &Arguments) -> Result<ExitCode> {
     devnet.start_all()?;
     let mut exit_code = ExitCode::SUCCESS;
     if wait_for_first_block(&mut devnet, &interrupts)? {
+        let gateways = (arguments.gateways > 0).then(|| start_gateways(&devnet, arguments.gateways)).transpose()?;
         print_nodes(&devnet.write_manifest()?);
+        gateways.iter().for_each(print_gateways);
         if arguments.demo {
             exit_code = run_demo(directory)?;
         } else {
+            print_banks(devnet.get_genesis());
             print_first_commands(devnet.get_layout())?;
             supervise_nodes(&mut devnet, &interrupts)?;
         }
@@ -297,6 +333,57 @@ fn print_nodes(manifest: &Manifest) {
     if manifest.nodes.len() > MAX_LISTED_NODES {
         print_line!("and {} more in devnet.json", manifest.nodes.len() - MAX_LISTED_NODES);
     }
+}
+
+fn print_banks(genesis: &Genesis) {
+    let (banks, funded_count) = (BankLayout::from_genesis(genesis), count_funded_accounts(genesis) as u32);
+    for (asset, (code, _)) in (0..).zip(&banks.assets) {
+        let [first, last] = [1, banks.member_count].map(|member| banks.get_member_account(funded_count, member, asset));
+        let issuer = funded_count + u32::from(asset);
+        print_line!(
+            "Asset {asset} is {code}. Account {issuer} issues it, and the members hold it in {first} to {last}."
+        );
+    }
+}
+
+fn start_gateways(devnet: &Devnet, gateway_count: u8) -> Result<Gateways> {
+    let layout = devnet.get_layout();
+    let network = NetworkArguments { devnet: Some(layout.get_directory().into()), ..Default::default() };
+    let test_keys = KeyAssignment::parse_network_name(&devnet.get_genesis().network_name).unwrap_or_default();
+    let (banks, funded_count) =
+        (BankLayout::from_genesis(devnet.get_genesis()), count_funded_accounts(devnet.get_genesis()) as u32);
+    ensure!(
+        banks.member_count >= gateway_count.into(),
+        "--gateways is {gateway_count}, but the devnet has {} members; use another --dir or more --members",
+        banks.member_count
+    );
+    let send_action = |from: AccountId, action: Action| {
+        let client = network.build_client(DEMO_TIMEOUT)?;
+        let outcome = run_async(async {
+            Ok(client.submit_transaction(&client.sign_transaction(from, &test_keys.get_key(from), action).await?).await)
+        })?;
+        let account = outcome.get_receipt().filter(|_| outcome.is_settled()).and_then(|receipt| receipt.to);
+        account.with_context(|| format!("cannot open and fund a bank's account: {outcome:?}"))
+    };
+    let open_account = |member: MemberId, asset: AssetId, key: PublicKey| {
+        let to = send_action(
+            banks.get_member_account(funded_count, member, 0),
+            Action::OpenMemberAccount { member, asset, key },
+        )?;
+        let amount =
+            BANK_OPENING_BALANCE.saturating_mul(10u64.saturating_pow(banks.assets[usize::from(asset)].1.into()));
+        send_action(funded_count + u32::from(asset), Action::Fund { to, amount })
+    };
+    Gateways::start(layout, &std::env::current_exe()?, gateway_count.into(), open_account)
+}
+
+fn print_gateways(gateways: &Gateways) {
+    print_line!("\nbank      customer IBAN           gateway                 accounts");
+    for bank in gateways.list_banks() {
+        let accounts = Vec::from_iter(bank.accounts.iter().map(|(currency, id)| format!("{currency} {id}")));
+        print_line!("{}  {}  {}  {}", bank.bic, bank.iban, bank.url, accounts.join(", "));
+    }
+    print_line!("Their tokens are in gateways.env in the devnet's directory.");
 }
 
 fn print_first_commands(layout: &Layout) -> Result<()> {

@@ -10,22 +10,26 @@ mod dispute;
 mod evidence;
 mod executor;
 mod funding;
+mod gateway;
 mod genesis;
 mod group;
+mod guard;
 mod header;
 mod hold;
 mod key;
 mod membership;
+mod message;
 mod node;
 mod pay;
 mod quorum;
 mod receipt;
 mod reference;
+mod restart;
 mod signer;
 mod statement;
 mod status;
 mod swap;
-pub mod transfer;
+mod transfer;
 mod verify;
 
 use std::process::ExitCode;
@@ -40,6 +44,11 @@ pub enum Command {
     Devnet(devnet::Arguments),
     /// Send a transfer and wait for its verified receipt
     Transfer(transfer::Arguments),
+    /// Return all or part of a received payment, with a link to it
+    Return(message::ReturnArguments),
+    /// Hash a payment's message, or prove that a payment commits to it
+    #[command(subcommand)]
+    Message(message::Command),
     /// Pay every row of a CSV file; running it again pays nobody twice
     Pay(pay::Arguments),
     /// Find a payment by its reference; exits with 0 only if it settled
@@ -56,6 +65,10 @@ pub enum Command {
     Fund(funding::Arguments),
     /// As the issuer, remove money from a member's account
     Defund(funding::Arguments),
+    /// As the issuer, set the credit limit of a member's account
+    Credit(funding::CreditArguments),
+    /// Run a member bank's gateway for JSON and ISO 20022 payments
+    Gateway(gateway::Arguments),
     /// Show an account's verified balance
     Balance(balance::Arguments),
     /// Print an account's verified entries as CSV
@@ -89,6 +102,9 @@ pub enum Command {
     /// List and change the validators
     #[command(subcommand)]
     Membership(membership::Command),
+    /// Restart the chain after a fork or a loss of blocks, or accept such a restart
+    #[command(subcommand)]
+    Restart(restart::Command),
     /// Analyze the quorum rule for a validator set
     #[command(subcommand)]
     Quorum(quorum::Command),
@@ -107,12 +123,17 @@ pub enum Command {
     /// Run or check an executor
     #[command(subcommand)]
     Executor(executor::Command),
+    /// Run or check a guard, which approves each signature of a validator
+    #[command(subcommand)]
+    Guard(guard::Command),
 }
 
 pub fn run_command(command: Command) -> Result<ExitCode> {
     match command {
         Command::Devnet(arguments) => devnet::run_command(arguments),
         Command::Transfer(arguments) => default_to_unknown(transfer::run_command(arguments)),
+        Command::Return(arguments) => default_to_unknown(message::run_return(arguments)),
+        Command::Message(command) => message::run_command(command),
         Command::Pay(arguments) => pay::run_command(arguments),
         Command::Payment(arguments) => default_to_unknown(reference::run_lookup(arguments)),
         Command::Cancel(arguments) => default_to_unknown(reference::run_cancel(arguments)),
@@ -120,6 +141,8 @@ pub fn run_command(command: Command) -> Result<ExitCode> {
         Command::Group(command) => default_to_unknown(group::run_command(command)),
         Command::Fund(arguments) => default_to_unknown(funding::run_fund(arguments)),
         Command::Defund(arguments) => default_to_unknown(funding::run_defund(arguments)),
+        Command::Credit(arguments) => default_to_unknown(funding::run_credit(arguments)),
+        Command::Gateway(arguments) => gateway::run_command(arguments),
         Command::Balance(arguments) => balance::run_command(arguments),
         Command::Statement(arguments) => statement::run_command(arguments),
         Command::Cutoff(command) => cutoff::run_command(command),
@@ -134,12 +157,14 @@ pub fn run_command(command: Command) -> Result<ExitCode> {
         Command::Dispute(arguments) => dispute::run_command(arguments),
         Command::Genesis(command) => genesis::run_command(command),
         Command::Membership(command) => membership::run_command(command),
+        Command::Restart(command) => restart::run_command(command),
         Command::Quorum(command) => quorum::run_command(command),
         Command::Evidence(command) => evidence::run_command(command),
         Command::Verify(arguments) => verify::run_command(arguments),
         Command::Audit(arguments) => audit::run_command(arguments),
         Command::Node(command) => node::run_command(command),
         Command::Signer(arguments) => signer::run_command(arguments),
+        Command::Guard(command) => guard::run_command(command),
         Command::Executor(command) => executor::run_command(command),
     }
 }

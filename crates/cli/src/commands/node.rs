@@ -8,6 +8,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use clap::ValueEnum;
 use qledger_node::Config;
 use qledger_node::admin::{AdminClient, AdminStatus};
+use qledger_node::backup::{BackupSummary, create_backup, restore_data_directory};
 use qledger_node::key_file::open_key;
 use qledger_quorum::{is_at_least_one_third, is_supermajority};
 use qledger_schema::NodeState;
@@ -18,6 +19,8 @@ use super::executor::BuiltInExecutor;
 use super::genesis::accounts::open_genesis_checkpoint;
 use crate::output::{ExitStatusContext, UNKNOWN_OUTCOME_STATUS, mark_pin_error, print_line, print_progress};
 
+/// A validator that has just connected counts as one without a record until its recovery statement arrives.
+const STATEMENT_TIMEOUT: Duration = Duration::from_secs(5);
 /// Counts from the node's latest block.
 const REJOIN_TIMEOUT: Duration = Duration::from_secs(120);
 /// Each attempt makes the node query all of its peers.
@@ -38,44 +41,78 @@ pub enum Command {
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
     },
+    /// Make the running node adopt the executor programs that its configuration names now, as SIGHUP does
+    ///
+    /// It restarts only the executors whose build has changed, and none if one of those fails its check.
+    Reload {
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+    },
+    /// Copy the data directory of a running or stopped node, without its signing record
+    ///
+    /// Each run adds one backup to DIR, and shares unchanged files with the newest one there.
+    /// See docs/operating/storage.md.
+    Backup {
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+        #[arg(long, value_name = "DIR")]
+        output: PathBuf,
+    },
+    /// Rebuild a stopped node's data directory from a backup, its archive store or both, up to the last certified block
+    ///
+    /// It deletes no block, and continues after an interruption. See docs/operating/storage.md.
+    Restore {
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+        /// One backup, or the --output of `node backup` for the highest one since the last restart
+        #[arg(long, value_name = "DIR")]
+        backup: Option<PathBuf>,
+    },
     /// Let a validator that restarted or lost its disk vote during a halt, although some validators have not answered it
     ///
-    /// For the next two blocks, the validator counts as Byzantine stake. See docs/halt-runbook.md.
+    /// For the next two blocks, the validator counts as Byzantine stake. See docs/operating/halt-runbook.md.
     Rejoin {
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
         #[arg(long, value_name = "FILE")]
         operator_key: PathBuf,
     },
-    /// Remove the lock on a block whose every copy is lost from a stopped node or remote signer
-    ///
-    /// The block may be final, so all operators must agree first. See docs/halt-runbook.md.
-    AbandonBlock {
-        #[arg(long, value_name = "FILE", env = "QLEDGER_GENESIS")]
-        genesis: PathBuf,
-        #[arg(long, value_name = "DIR")]
-        data_dir: PathBuf,
-        /// The block's height, which is one above the height that `status` shows
-        #[arg(long, value_parser = clap::value_parser!(u64).range(1..))]
-        height: u64,
-    },
 }
 
 pub fn run_command(command: Command) -> Result<ExitCode> {
     match command {
         Command::Run { config } => qledger_node::run(Config::load(&config)?).map_err(mark_pin_error)?,
-        Command::AbandonBlock { genesis, data_dir, height } => abandon_block(&genesis, &data_dir, height)?,
         Command::Check { config } => check_config(&config)?,
+        Command::Reload { config } => reload_programs(&Config::load(&config)?)?,
+        Command::Backup { config, output } => back_up_node(&Config::load(&config)?, &output)?,
+        Command::Restore { config, backup } => restore_node(&Config::load(&config)?, backup.as_deref())?,
         Command::Rejoin { config, operator_key } => permit_rejoin(&Config::load(&config)?, &open_key(&operator_key)?)?,
     }
     Ok(ExitCode::SUCCESS)
 }
 
-fn abandon_block(genesis_path: &Path, path: &Path, height: u64) -> Result<()> {
-    let chain_id = crate::files::read_genesis(genesis_path)?.compute_chain_id();
-    ensure!(DataDirectory::is_initialized(path), "{} is no data directory", path.display());
-    DataDirectory::open(path, chain_id)?.abandon_block(height)?;
-    print_line!("{} holds no lock at height {height}", path.display());
+fn reload_programs(config: &Config) -> Result<()> {
+    let replaced = AdminClient::new(config.data_dir.clone()).reload_programs()?;
+    replaced.iter().for_each(|(name, program)| print_line!("{name} now runs as {}", program.path.display()));
+    print_line!("Replaced {} executor programs. Other settings need a restart.", replaced.len());
+    Ok(())
+}
+
+fn back_up_node(config: &Config, output_directory: &Path) -> Result<()> {
+    let BackupSummary { path, height, copied_bytes, shared_bytes } = create_backup(config, output_directory)?;
+    print_line!(
+        "Backed up height {height} to {}: {copied_bytes} bytes copied, {shared_bytes} shared with the previous backup",
+        path.display()
+    );
+    Ok(())
+}
+
+fn restore_node(config: &Config, backup_path: Option<&Path>) -> Result<()> {
+    let head = restore_data_directory(config, backup_path)?;
+    print_line!(
+        "Restored {} up to block {head}. The node fetches any later block from its peers",
+        config.data_dir.display()
+    );
     Ok(())
 }
 
@@ -95,7 +132,10 @@ fn check_config(path: &Path) -> Result<()> {
             result => drop(result.context("genesis_checkpoint_path does not match genesis_path")?),
         }
     }
-    let role = describe_role(&config, &genesis)?;
+    let key = find_node_key(&config)?;
+    qledger_node::check_memory(&config, &genesis, key.as_ref().map(|(key, _)| *key))
+        .inspect(|warning| print_line!("warning: {warning}"));
+    let role = describe_role(key, &genesis)?;
     let is_built_in = |name: &str| BuiltInExecutor::from_str(name, false).is_ok();
     if let Some(warning) = qledger_node::check_dependencies(&config, &genesis, is_built_in)? {
         print_line!("warning: {warning}");
@@ -106,12 +146,18 @@ fn check_config(path: &Path) -> Result<()> {
     Ok(())
 }
 
+/// Also returns the setting that names the key.
+fn find_node_key(config: &Config) -> Result<Option<(PublicKey, String)>> {
+    Ok(match (&config.key_path, &config.signer) {
+        (Some(key_path), _) => Some((open_key(key_path)?.get_public_key(), format!("key_path {}", key_path.display()))),
+        (None, signer) => signer.as_ref().map(|signer| (signer.validator_key, "signer.validator_key".into())),
+    })
+}
+
 /// Reads only the genesis, because a running node locks its data directory.
-fn describe_role(config: &Config, genesis: &Genesis) -> Result<String> {
-    let (key, source) = match (&config.key_path, &config.signer) {
-        (Some(key_path), _) => (open_key(key_path)?.get_public_key(), format!("key_path {}", key_path.display())),
-        (None, Some(signer)) => (signer.validator_key, "signer.validator_key".into()),
-        (None, None) => return Ok("observer, because key_path is not set. No peer admits a node without a key".into()),
+fn describe_role(key: Option<(PublicKey, String)>, genesis: &Genesis) -> Result<String> {
+    let Some((key, source)) = key else {
+        return Ok("observer, because key_path is not set. No peer admits a node without a key".into());
     };
     if let Some((id, validator)) = genesis.validators.iter().enumerate().find(|(_, validator)| validator.key == key) {
         return Ok(format!("validator {id} ({}) in genesis, whose address is {}", validator.name, validator.address));
@@ -194,12 +240,24 @@ fn permit_rejoin(config: &Config, operator_key: &dyn SigningKey) -> Result<()> {
     let validator = status.validator.context("the node is no validator")?;
     ensure!(!was_signer_active, "validator {validator} is not abstaining or recovering, so it needs no rejoin");
     let (mut permitted_height, mut deadline) = (None, Instant::now() + REJOIN_TIMEOUT);
-    let (mut unaccepted_permit, mut later_block) = (None, None);
+    let (mut unaccepted_permit, mut later_block, mut last_recoverable_time) = (None, None, Instant::now());
     while !status.is_signer_active {
+        if !status.requires_manifest || status.network_height > status.height {
+            last_recoverable_time = Instant::now();
+        }
+        ensure!(
+            last_recoverable_time.elapsed() < STATEMENT_TIMEOUT,
+            "validators without a complete signing record could form a quorum, so no rejoin lets validator {validator} \
+             vote. Restart the chain with a manifest (docs/operating/recovery.md)"
+        );
         let height = status.height + 1;
         if permitted_height.replace(height) != Some(height) {
             deadline = Instant::now() + REJOIN_TIMEOUT;
-            unaccepted_permit = Some(Rejoin { validator, height }.try_sign(&status.chain_id, operator_key)?);
+            unaccepted_permit = Some(Rejoin { validator, height }.try_sign_in(
+                status.membership.get_incarnation(),
+                &status.chain_id,
+                operator_key,
+            )?);
         }
         if let Some(permit) = unaccepted_permit.clone() {
             match admin.submit_rejoin(permit) {
@@ -219,9 +277,9 @@ fn permit_rejoin(config: &Config, operator_key: &dyn SigningKey) -> Result<()> {
         if Instant::now() >= deadline {
             if let Some(description) = later_block {
                 let reason = anyhow!(
-                    "{description}, and none arrived within {REJOIN_TIMEOUT:?}. A rejoin would fork the chain. Set \
-                     trusted_header to that peer's head, or disconnect it if its branch is abandoned. Running this \
-                     command again is safe"
+                    "{description}, and none arrived within {REJOIN_TIMEOUT:?}. A rejoin would fork the chain. Restore \
+                     this node's access to that block, or discard it with a manifest (docs/operating/recovery.md). \
+                     Running this command again is safe"
                 );
                 return Err(reason).with_exit_status(UNKNOWN_OUTCOME_STATUS, "the node has not caught up");
             }

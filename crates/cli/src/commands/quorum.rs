@@ -5,7 +5,9 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use qledger_quorum::{Analysis, VoterModel, analyze_membership, list_implementation_stakes};
+use qledger_quorum::{
+    Analysis, ForgeryCost, VoterModel, analyze_membership, compute_forgery_costs, list_implementation_stakes,
+};
 use qledger_registry::check_membership;
 use qledger_schema::HaltReport;
 use qledger_types::{
@@ -24,7 +26,7 @@ const UNITS_PER_SHARE: u64 = 10_000;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Print the stake needed for a wrong root, a fork and a halt
+    /// Print the stake needed for a wrong root, a fork, a forged payment and a halt
     ///
     /// The validators come from --stake, else from a running network (--devnet or --node), else from --genesis.
     Analyze(Arguments),
@@ -97,18 +99,24 @@ pub fn run_command(Command::Analyze(arguments): Command) -> Result<ExitCode> {
     let live_stake: Option<u64> = live.as_ref().map(|live| live.iter().filter_map(get_stake).sum());
     let is_halted = report.as_ref().is_some_and(|report| report.is_halted);
     let live_margin = live.map(|live| model.compute_margin(&live)).or(is_halted.then_some(0));
+    let forgery_costs = if arguments.stake.is_empty() {
+        compute_forgery_costs(&membership)
+    } else {
+        compute_forgery_costs(&halve_validators(&membership))
+    };
     if arguments.json {
         print_json(&serde_json::json!({
             "implementations": membership.implementations,
             "stakes": list_implementation_stakes(&membership),
             "parameters": membership.parameters,
             "analysis": analyze_membership(&membership),
+            "forgery_costs": forgery_costs,
             "live_stake": live_stake,
             "live_margin": live_margin,
         }))?;
         return Ok(ExitCode::SUCCESS);
     }
-    print_analysis(&membership);
+    print_costs(&membership, forgery_costs);
     let Some((live_stake, live_margin)) = live_stake.zip(live_margin) else {
         let summary = if is_halted { "none: the chain is halted, and" } else { "unknown:" };
         print_line!("live margin  {summary} no listed node knows which validators vote");
@@ -166,12 +174,21 @@ fn build_split(shares: &[(String, u32)]) -> Result<Membership> {
     });
     Ok(Membership {
         rules: None,
+        restart: None,
         epoch: 0,
         change_count: 0,
         parameters: Parameters::default(),
         implementations: shares.iter().map(|(name, _)| name.clone()).collect(),
         validators: validators.collect(),
     })
+}
+
+/// A share of `--stake` stands for many validators, which need not run the same verifier.
+fn halve_validators(membership: &Membership) -> Membership {
+    let mut halved = membership.clone();
+    halved.validators.iter_mut().for_each(|validator| validator.entry.stake /= 2);
+    halved.validators.extend_from_within(..);
+    halved
 }
 
 pub fn format_policy(parameters: &Parameters) -> String {
@@ -181,6 +198,10 @@ pub fn format_policy(parameters: &Parameters) -> String {
 }
 
 pub fn print_analysis(membership: &Membership) {
+    print_costs(membership, compute_forgery_costs(membership));
+}
+
+fn print_costs(membership: &Membership, forgery_costs: [ForgeryCost; 2]) {
     let Analysis { total_stake, fault_costs, halt_stake } = analyze_membership(membership);
     print_line!("{}.\n\nif faulty    stake  wrong root    fork", format_policy(&membership.parameters));
     for ((name, stake), cost) in
@@ -190,7 +211,16 @@ pub fn print_analysis(membership: &Membership) {
             [stake, cost.wrong_root_stake, cost.fork_stake].map(|stake| format_share(stake, total_stake));
         print_line!("{name:<10}  {share:>6}  {wrong_root:>10}  {fork:>6}");
     }
+    print_line!("\nif faulty           stake  forgery  with both");
+    for cost in forgery_costs {
+        let [share, assigned, series] = [cost.exclusive_stake, cost.assigned_stake, cost.series_stake]
+            .map(|stake| format_share(stake, total_stake));
+        let name = format!("{} verifier", cost.faulty_verifier.get_name());
+        print_line!("{name:<17}  {share:>6}  {assigned:>7}  {series:>9}");
+    }
     print_line!("\nwrong root   the least Byzantine stake that finalizes that executor's wrong result");
     print_line!("fork         the least further Byzantine stake that forks if its validators all double-sign");
+    print_line!("forgery      the least Byzantine stake that finalizes a forged payment which that verifier accepts");
+    print_line!("with both    the same, if every validator sets signature_verifier = \"both\"");
     print_line!("halt         {}: the least stake whose silence stops finality", format_share(halt_stake, total_stake));
 }

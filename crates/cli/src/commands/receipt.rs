@@ -7,10 +7,10 @@ use std::time::Duration;
 use anyhow::{Error, Result};
 use qledger_types::TransactionId;
 
-use super::transfer::{prepare_proof_file, save_proof};
 use crate::connection::{NetworkArguments, run_async};
 use crate::output::{print_line, report_output_failure};
 use crate::payment_text::{get_lookup_status, print_json_view, print_public_view};
+use crate::sending::{prepare_proof_file, save_proof};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -42,6 +42,10 @@ pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
             print_json_view(&receipt, &view)?;
         } else {
             print_public_view(&view);
+            if receipt.is_return && receipt.reason.is_none() {
+                let link = super::message::describe_link(&client, &receipt).await;
+                print_line!("{}", link.unwrap_or_else(|error| format!("Its link is not verified: {error:#}")));
+            }
         }
         if let Some(file) = &proof_file {
             // The exit status must describe the payment, so a failure is only reported.

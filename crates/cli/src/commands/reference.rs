@@ -1,19 +1,18 @@
 //! `qledger cancel` and `qledger payment`, which name a payment by its sender and reference.
 
-use std::ops::ControlFlow;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::{Result, anyhow};
-use qledger_client::{Client, Payment, PaymentLookup, TransactionOutcome};
+use anyhow::{Context, Result};
+use qledger_client::{Payment, TransactionOutcome, check_creation_time};
 use qledger_schema::PaymentState;
-use qledger_types::{AccountId, Action, Height, Reference, TransactionKind};
+use qledger_types::{AccountId, Action, Reference, TransactionKind};
 
 use crate::connection::run_async;
-use crate::output::{ExitStatusContext, UNKNOWN_OUTCOME_STATUS, convert_to_exit_code, print_progress};
+use crate::output::{UNKNOWN_OUTCOME_STATUS, convert_to_exit_code, print_progress};
 use crate::sending::{
-    Report, ResultOptions, load_key_unless_decided, mark_unknown, parse_creation_time, require_receipt,
-    run_until_interrupt, wait_for_outcome,
+    Report, ResultOptions, SenderKeys, find_outcome, mark_unknown, parse_time_ms, require_creation_time,
+    require_receipt, run_until_interrupt, select_advice, wait_for_outcome,
 };
 
 #[derive(clap::Args)]
@@ -24,12 +23,9 @@ pub struct LookupArguments {
     /// The payment's reference
     #[arg(long, value_name = "HEX|UUID", value_parser = Reference::parse_text)]
     reference: Reference,
-    /// When the order was created, such as 2027-01-31T09:00:00Z. Give the same time in every retry
-    #[arg(long = "created-at", value_name = "TIME", value_parser = parse_creation_time)]
+    /// The order's creation time, such as 2027-01-31T09:00:00Z [default: the time in a UUIDv7 reference]
+    #[arg(long = "created-at", value_name = "TIME", value_parser = parse_time_ms)]
     created_at_ms: Option<u64>,
-    /// A height before the payment was first sent, for nodes without the whole history. A later one can miss its result
-    #[arg(long, value_name = "HEIGHT")]
-    unused_through: Option<Height>,
     #[command(flatten)]
     result: ResultOptions,
 }
@@ -44,43 +40,66 @@ pub struct CancelArguments {
 }
 
 impl LookupArguments {
+    /// Its action matches any receipt.
     fn build_payment(&self) -> Payment {
-        let Self { unused_through, created_at_ms, .. } = *self;
-        Payment { unused_through, created_at_ms, ..Payment::new(self.from, self.reference, Action::Cancel) }
+        Payment { created_at_ms: self.created_at_ms, ..Payment::new(self.from, self.reference, Action::Cancel) }
     }
-}
-
-async fn find_payment(client: &Client, mut payment: Payment) -> Result<PaymentLookup> {
-    if payment.created_at_ms.is_some() {
-        client.resolve_creation_times(std::slice::from_mut(&mut payment)).await?;
-    }
-    Ok(client.find_payment(payment.id, payment.unused_through).await?)
 }
 
 pub fn run_lookup(arguments: LookupArguments) -> Result<ExitCode> {
     let (report, payment) = (Report::prepare_output(&arguments.result)?, arguments.build_payment());
-    let client = arguments.result.build_client().with_exit_status(UNKNOWN_OUTCOME_STATUS, "outcome unknown")?;
+    let client = arguments.result.build_client()?;
+    let find_result = async {
+        if let Ok(order) = payment.get_order_id() {
+            let outcome = client.find_outcome(&payment).await?;
+            // One random reference in 64 has the bits of a UUIDv7, almost always with a time in the future.
+            let has_time = payment.created_at_ms.is_some() || check_creation_time(order.created_ms).is_ok();
+            if outcome.is_some() || (has_time && !client.precedes_upgrade(order.created_ms)) {
+                return outcome
+                    .context("no node has a result for this order. It may be pending; `qledger cancel` decides it");
+            }
+        }
+        let message = "no node has a result for this reference. Only an order with a creation time (--created-at) \
+                       after the upgrade to rule version 4 has a proof that it was never paid";
+        client.find_references(&[payment.id]).await?.remove(0).map(TransactionOutcome::Executed).context(message)
+    };
     run_async(async {
-        let receipt = match find_payment(&client, payment).await {
-            Ok(PaymentLookup::Found(receipt)) => Ok(receipt),
-            Ok(PaymentLookup::UnusedThrough(height)) => Err(anyhow!(
-                "no node has a result for this reference at height {height}. It may be pending; `qledger cancel` decides it"
-            )),
-            Err(error) => Err(error),
-        };
-        let receipt = receipt.with_exit_status(UNKNOWN_OUTCOME_STATUS, "outcome unknown")?;
-        report.write_lookup(&client, &receipt).await
+        match client.limit_call(find_result).await? {
+            TransactionOutcome::Executed(receipt) | TransactionOutcome::Cancelled(receipt) => {
+                report.write_lookup(&client, &receipt).await
+            }
+            outcome => report.write_outcome(&client, &payment, &outcome, "Run the same command again.").await,
+        }
     })
 }
 
 pub fn run_cancel(CancelArguments { key, lookup }: CancelArguments) -> Result<ExitCode> {
-    let report = Report::prepare_output(&lookup.result)?;
+    require_creation_time(lookup.reference, lookup.created_at_ms)?;
+    let (report, payment) = (Report::prepare_output(&lookup.result)?, lookup.build_payment());
     let client = mark_unknown(lookup.result.build_client())?;
+    let load_key = async {
+        client.require_order_rules().await?;
+        anyhow::Ok(SenderKeys::load_keys(&client, key.as_slice(), [lookup.from].into()).await?.get_key(lookup.from))
+    };
+    let cancel_payment = async {
+        match load_key.await {
+            Ok(key) => Ok(wait_for_outcome(client.cancel_payment(&payment, key)).await),
+            Err(error) => find_outcome(&client, &payment, error).await,
+        }
+    };
     run_async(async {
-        let outcome = mark_unknown(cancel_payment(&client, lookup.build_payment(), key.as_slice()).await)?;
+        let outcome = mark_unknown(client.limit_call(cancel_payment).await)?;
         let receipt = match &outcome {
             TransactionOutcome::Cancelled(receipt) => receipt,
-            _ => require_receipt(&outcome, "The payment may still settle. Run the same command again.")?,
+            TransactionOutcome::Expired => {
+                report.write_expiry(&client, &payment).await?;
+                print_progress!("The order has expired. The payment did not settle, and now cannot.");
+                return Ok(ExitCode::SUCCESS);
+            }
+            _ => {
+                let advice = "The payment may still settle. Run the same command again.";
+                require_receipt(&outcome, select_advice(&client, &payment, advice))?
+            }
         };
         report.write_receipt(&client, receipt).await?;
         let mut is_settled = outcome.is_settled();
@@ -95,26 +114,9 @@ pub fn run_cancel(CancelArguments { key, lookup }: CancelArguments) -> Result<Ex
         }
         if is_settled {
             print_progress!("error: the payment has settled, so it cannot be cancelled");
-        } else if client.get_window().is_ok_and(|window| window.rule_version >= 3) {
-            print_progress!("The payment did not settle, and now cannot.");
         } else {
-            print_progress!(
-                "The payment did not settle, and now cannot, unless a transaction that was signed in version 1 with \
-                 this reference is still in flight."
-            );
+            print_progress!("The payment did not settle, and now cannot.");
         }
         Ok(convert_to_exit_code(!is_settled))
-    })
-}
-
-/// A payment that already has a result needs no key.
-pub async fn cancel_payment(
-    client: &Client,
-    mut payment: Payment,
-    key_paths: &[PathBuf],
-) -> Result<TransactionOutcome> {
-    Ok(match load_key_unless_decided(client, &mut payment, key_paths).await? {
-        ControlFlow::Break(outcome) => outcome,
-        ControlFlow::Continue(key) => wait_for_outcome(client.cancel_payment(&payment, key)).await,
     })
 }

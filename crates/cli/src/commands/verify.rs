@@ -5,7 +5,10 @@ use std::process::ExitCode;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
-use qledger_client::{ChainState, EvidenceProof, PaymentProof, ReceiptProof, StateLocation, derive_membership};
+use qledger_client::{
+    ChainState, ClientError, EvidenceProof, ExpiryProof, PaymentProof, ProofError, ReceiptProof, StateLocation,
+    derive_membership,
+};
 use qledger_quorum::{Voter, evaluate_quorum};
 use qledger_schema::{PaymentView, ReceiptView};
 use qledger_types::{CertifiedHeader, Genesis, Membership, MembershipTransition};
@@ -15,11 +18,14 @@ use crate::connection::NetworkArguments;
 use crate::files::read_json;
 use crate::output::{format_share, print_line};
 use crate::payment_text::print_public_view;
+use crate::sending::format_time;
 use crate::trust::confirm_header;
+
+const CERTIFICATE_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(30);
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// A file from `qledger receipt --output` or `qledger evidence list --output-directory`
+    /// A file from `--receipt`, `qledger receipt --output` or `qledger evidence list --output-directory`
     file: PathBuf,
     #[command(flatten)]
     network: NetworkArguments,
@@ -33,10 +39,12 @@ pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
         verify_payment(network, &genesis, &read_json(&arguments.file)?)
     } else if document.get("receipt").is_some() {
         verify_receipt(network, &genesis, &read_json(&arguments.file)?)
+    } else if document.get("absence").is_some() {
+        verify_expiry(network, &genesis, &read_json(&arguments.file)?)
     } else if document.get("evidence").is_some() {
         verify_evidence(network, &genesis, &read_json(&arguments.file)?)
     } else {
-        bail!("{name} holds neither a receipt proof nor evidence");
+        bail!("{name} holds neither a receipt proof nor evidence, nor a proof of absence");
     };
     result.with_context(|| format!("{name} is NOT validated"))?;
     print_line!("The proof is valid on network {:?}, chain {}", genesis.network_name, genesis.compute_chain_id());
@@ -50,13 +58,21 @@ fn confirm_proof(
     transitions: &[MembershipTransition],
     certified: &CertifiedHeader,
 ) -> Result<String> {
-    confirm_header(network, genesis, certified, |trusted| {
+    let confirmation = confirm_header(network, genesis, certified, |trusted| {
         // A later transition does not vouch for `certified`: no hash chain links them.
         let headers = transitions.iter().map(|transition| &transition.certified.header);
         let mut headers = headers.filter(|header| header.height < certified.header.height).chain([&certified.header]);
         headers.any(|header| (header.height, header.compute_hash()) == (trusted.height, trusted.block_hash))
-    })
-    .map(|confirmation| confirmation.text)
+    })?;
+    if !confirmation.is_online {
+        // A trusted header may be older than a restart that this machine knows of. It needs no usable state, though.
+        match ChainState::open(genesis, &StateLocation::User) {
+            Ok(state) => state.check_kept(certified)?,
+            Err(error @ ClientError::Discarded { .. }) => return Err(error.into()),
+            Err(_) => {}
+        }
+    }
+    Ok(confirmation.text)
 }
 
 /// Like [`confirm_proof`], for the result in the certificate. A block's hash commits neither to its own result nor to
@@ -114,6 +130,26 @@ fn verify_payment(network: &NetworkArguments, genesis: &Genesis, proof: &Payment
     print_verified(&receipt, &certified, &membership, &trusted_header?)
 }
 
+fn verify_expiry(network: &NetworkArguments, genesis: &Genesis, proof: &ExpiryProof) -> Result<()> {
+    let result = proof.verify(genesis, None);
+    if result == Err(ProofError::NeedsMembership) {
+        let client = network.build_client(CERTIFICATE_TIMEOUT).context(ProofError::NeedsMembership)?;
+        let latest = crate::connection::run_async(async { Ok(client.get_membership().await?) })?;
+        proof.verify(genesis, Some(&latest))?;
+    } else {
+        result?;
+    }
+    let trusted_header = confirm_result(network, genesis, &proof.transitions, &proof.certified)?;
+    let membership = derive_membership(genesis, &proof.transitions, proof.certified.header.membership_epoch)?;
+    let (from, reference, time) = (proof.from, proof.reference, format_time(proof.created_ms));
+    print_line!("order expired in block {}", proof.certified.header.height);
+    print_line!(
+        "  The order of account {from} with reference {reference}, created at {time}, was never paid, and never will be."
+    );
+    print_line!("  This says nothing about an order with another creation time.");
+    print_certificate(&proof.certified, &membership, &trusted_header)
+}
+
 fn print_verified(
     receipt: &ReceiptView,
     certified: &CertifiedHeader,
@@ -121,6 +157,10 @@ fn print_verified(
     trusted_header: &str,
 ) -> Result<()> {
     print_public_view(&PaymentView::new(receipt, None));
+    print_certificate(certified, membership, trusted_header)
+}
+
+fn print_certificate(certified: &CertifiedHeader, membership: &Membership, trusted_header: &str) -> Result<()> {
     let CertifiedHeader { header, certificate } = certified;
     let evaluation = evaluate_quorum(membership, certificate.list_votes().map(|vote| Voter::from(&vote.content)));
     let format_stake = |stake| format_share(stake, evaluation.total_stake);

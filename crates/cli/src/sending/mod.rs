@@ -2,21 +2,21 @@
 
 mod keys;
 mod options;
+mod proof_file;
 mod report;
 
-use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
-use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use qledger_client::{CheckOptions, Client, Payment, TransactionOutcome};
+use qledger_client::{Client, Payment, TransactionOutcome};
 use qledger_schema::{TransactionRequest, is_named_by_hold};
-use qledger_types::{AccountId, Action, SigningKey, Transaction, TransactionBody};
+use qledger_types::{AccountId, Action, Transaction, UPGRADE_PAUSE_MS};
 use tokio::sync::OnceCell;
 
 pub use self::keys::*;
 pub use self::options::*;
+pub use self::proof_file::*;
 pub use self::report::*;
 use crate::connection::run_async;
 use crate::output::{ExitStatusContext, NOT_PAID_STATUS, UNKNOWN_OUTCOME_STATUS, print_line};
@@ -29,11 +29,38 @@ pub fn mark_unknown<T>(result: Result<T>) -> Result<T> {
 }
 
 pub fn send_action(from: AccountId, action: Action, options: &SendOptions) -> Result<ExitCode> {
+    let PaymentOptions { reference, created_at_ms, .. } = options.payment;
+    let created_at_ms = reference.map(|reference| require_creation_time(reference, created_at_ms)).transpose()?;
     let report = Report::prepare_output(&options.result)?;
+    // A post or void is named by its hold (W9).
+    let may_be_retry = reference.is_some() || matches!(action, Action::Post { .. } | Action::Void { .. });
+    let mark_unsent = |error| match may_be_retry {
+        true => mark_unknown(Err(error)),
+        false => Err(error).with_exit_status(NOT_PAID_STATUS, "nothing was sent"),
+    };
     run_async(async {
-        let client = mark_unsent(options.result.build_client(), &options.payment)?;
-        let (outcome, advice) = decide_action(&client, from, action, options).await?;
-        let exit_code = report.write_outcome(&client, &outcome, &advice).await?;
+        let client = match options.result.build_client() {
+            Ok(client) => client,
+            Err(error) => return mark_unsent(error),
+        };
+        let steps = async {
+            let payment = match reference {
+                Some(reference) => Payment { created_at_ms, ..Payment::new(from, reference, action) },
+                None => Payment::generate(from, action, client.select_creation_time().await?),
+            };
+            let payment = Payment { deadline_ms: options.payment.deadline_ms.unwrap_or(0), ..payment };
+            match sign_and_submit(&client, &payment, options.payment.key.as_slice()).await {
+                Err(error) if may_be_retry => {
+                    Ok((payment, find_outcome(&client, &payment, error).await?, String::new()))
+                }
+                result => result.map(|(outcome, advice)| (payment, outcome, advice)),
+            }
+        };
+        let (payment, outcome, advice) = match client.limit_call(steps).await {
+            Ok(decision) => decision,
+            Err(error) => return mark_unsent(error),
+        };
+        let exit_code = report.write_outcome(&client, &payment, &outcome, &advice).await?;
         if let (TransactionOutcome::Executed(receipt), Some(key)) = (&outcome, action.get_new_key())
             && outcome.is_settled()
             && !options.result.json
@@ -49,84 +76,39 @@ pub fn send_action(from: AccountId, action: Action, options: &SendOptions) -> Re
     })
 }
 
-/// For an error before sending. With a reference, the command may be a retry.
-pub fn mark_unsent<T>(result: Result<T>, options: &PaymentOptions) -> Result<T> {
-    if options.reference.is_some() {
-        mark_unknown(result)
-    } else {
-        result.with_exit_status(NOT_PAID_STATUS, "nothing was sent")
-    }
-}
-
-/// Also returns the advice for an unknown outcome.
-pub async fn decide_action(
-    client: &Client,
-    from: AccountId,
-    action: Action,
-    options: &SendOptions,
-) -> Result<(TransactionOutcome, String)> {
-    client.limit_call(sign_and_submit(client, from, action, options)).await
-}
-
+/// Fails only before it sends. Also returns the advice for an unknown outcome.
 async fn sign_and_submit(
     client: &Client,
-    from: AccountId,
-    action: Action,
-    options: &SendOptions,
+    payment: &Payment,
+    key_paths: &[PathBuf],
 ) -> Result<(TransactionOutcome, String)> {
-    let transaction = match mark_unsent(sign_action(client, from, action, &options.payment).await, &options.payment)? {
-        ControlFlow::Break(outcome) => return Ok((outcome, String::new())),
-        ControlFlow::Continue(transaction) => transaction,
+    let key = match (SenderKeys::load_keys(client, key_paths, [payment.id.from].into()).await, key_paths) {
+        // A member's token cannot read the key of an account that has yet to join it.
+        (Err(error), [path])
+            if matches!(payment.action, qledger_types::Action::JoinMember { .. })
+                && error.downcast_ref().is_some_and(qledger_client::ClientError::is_forbidden) =>
+        {
+            qledger_node::key_file::open_key(path)?
+        }
+        (keys, _) => keys?.get_key(payment.id.from),
     };
-    let path = mark_unsent(store_transaction(client, &transaction), &options.payment)?;
+    let transaction = client.sign_payment(payment, &*key).await?;
+    let path = store_transaction(client, &transaction)?;
     let outcome = wait_for_outcome(client.submit_transaction(&transaction)).await;
     if !matches!(outcome, TransactionOutcome::Unknown { .. } | TransactionOutcome::Refused(_)) {
         // A leftover file is harmless, and must not hide the result.
         let _ = std::fs::remove_file(&path);
     }
-    Ok((outcome, describe_next_step(&transaction.body, &path)))
+    Ok((outcome, describe_next_step(payment, &path)))
 }
 
-/// Breaks with the outcome of a reference that already has a result. That needs no key.
-async fn sign_action(
+/// The outcome of an order that cannot be signed, as after a key rotation. Without one it fails with `signing_error`.
+pub async fn find_outcome(
     client: &Client,
-    from: AccountId,
-    action: Action,
-    options: &PaymentOptions,
-) -> Result<ControlFlow<TransactionOutcome, Transaction>> {
-    let PaymentOptions { unused_through, created_at_ms, .. } = *options;
-    let (body, key) = if let Some(reference) = options.reference {
-        let mut payment = Payment { unused_through, created_at_ms, ..Payment::new(from, reference, action) };
-        match load_key_unless_decided(client, &mut payment, options.key.as_slice()).await? {
-            ControlFlow::Break(outcome) => return Ok(ControlFlow::Break(outcome)),
-            ControlFlow::Continue(key) => (client.build_body(&payment, key.get_public_key())?, key),
-        }
-    } else {
-        let key = SenderKeys::load_keys(client, options.key.as_slice(), [from].into()).await?.get_key(from);
-        (client.build_new_body(from, key.get_public_key(), action).await?, key)
-    };
-    let body = TransactionBody { deadline_ms: options.deadline_ms.unwrap_or(0).into(), ..body };
-    Ok(ControlFlow::Continue(body.try_sign(&client.get_chain_id(), &*key)?))
-}
-
-/// Breaks with the result that `payment` already has, which needs no key. Otherwise it sets its `unused_through`.
-pub async fn load_key_unless_decided(
-    client: &Client,
-    payment: &mut Payment,
-    key_paths: &[PathBuf],
-) -> Result<ControlFlow<TransactionOutcome, Arc<dyn SigningKey>>> {
-    let (from, payments) = (payment.id.from, std::slice::from_mut(payment));
-    if let Some(outcome) = client.check_payments(payments, CheckOptions::default()).await?.remove(0) {
-        return Ok(ControlFlow::Break(outcome));
-    }
-    match SenderKeys::load_keys(client, key_paths, [from].into()).await {
-        Ok(keys) => Ok(ControlFlow::Continue(keys.get_key(from))),
-        // An order that the window covers has not been looked up yet.
-        Err(error) => {
-            let outcomes = client.check_payments(payments, CheckOptions::ALWAYS_LOOK_UP).await;
-            outcomes.ok().and_then(|mut outcomes| outcomes.remove(0)).map(ControlFlow::Break).ok_or(error)
-        }
-    }
+    payment: &Payment,
+    signing_error: anyhow::Error,
+) -> Result<TransactionOutcome> {
+    client.find_outcome(payment).await.ok().flatten().ok_or(signing_error)
 }
 
 /// Fails on SIGINT or SIGTERM, because a silent exit would invite a second payment. The handlers stay installed, so
@@ -146,12 +128,9 @@ pub async fn wait_for_outcome(submission: impl Future<Output = TransactionOutcom
     run_until_interrupt(submission).await.unwrap_or_else(TransactionOutcome::from_error)
 }
 
-pub fn describe_next_step(body: &TransactionBody, path: &Path) -> String {
-    let resend_advice =
-        format!("It may still settle. Do not sign a new one; use `qledger transfer --resend {}`", path.display());
-    let Some(Payment { id, action, unused_through, .. }) = Payment::from_body(body) else { return resend_advice };
-    let (from, reference, height) = (id.from, id.reference, unused_through.unwrap_or(0));
-    match action {
+pub fn describe_next_step(payment: &Payment, path: &Path) -> String {
+    let (from, reference) = (payment.id.from, payment.id.reference);
+    match payment.action {
         // The stored bytes may have executed without effect, and then only a new signing can release the hold.
         Action::Post { hold_reference, .. } | Action::Void { hold_reference } if is_named_by_hold(&reference) => {
             format!(
@@ -160,9 +139,30 @@ pub fn describe_next_step(body: &TransactionBody, path: &Path) -> String {
             )
         }
         _ => format!(
-            "{resend_advice}, or decide it with `qledger cancel --from {from} --reference {reference} --unused-through {height}`"
+            "It may still settle. Do not sign a new order; use `qledger transfer --resend {}`, or decide it with \
+             `qledger cancel --from {from} --reference {reference} --created-at {}`",
+            path.display(),
+            format_time(payment.created_at_ms.unwrap_or(0))
         ),
     }
+}
+
+/// Replaces `advice` for an order from before the upgrade, which neither a retry nor a cancel can decide (V35).
+pub fn select_advice<'a>(client: &Client, payment: &Payment, advice: &'a str) -> &'a str {
+    let floor_ms = client.get_upgrade_time_ms().map_or(0, |time_ms| time_ms + UPGRADE_PAUSE_MS);
+    match payment.get_order_id() {
+        // Bytes of an earlier version have the time 0.
+        Ok(order) if order.created_ms == 0 || order.created_ms < floor_ms => {
+            "The order is from before rule version 4, so no proof can show that it was not paid. After the upgrade it \
+             cannot settle any more: check `qledger payment` and `qledger statement` before you pay it as a new order."
+        }
+        _ => advice,
+    }
+}
+
+pub fn format_time(time_ms: u64) -> String {
+    let time = i64::try_from(time_ms).ok().and_then(|time_ms| jiff::Timestamp::from_millisecond(time_ms).ok());
+    time.map_or_else(|| format!("{time_ms} ms"), |time| time.to_string())
 }
 
 /// Keeps the signed bytes until the outcome is known, so that an interrupted transaction can be sent again.

@@ -4,15 +4,14 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
-use qledger_client::{Client, TransactionOutcome};
+use qledger_client::{Client, Payment, TransactionOutcome};
 use qledger_schema::{PaymentView, ReceiptView};
 use qledger_types::TransactionKind;
 
-use super::{ResultOptions, run_until_interrupt};
-use crate::commands::transfer::{prepare_proof_file, save_proof};
+use super::{ResultOptions, prepare_proof_file, run_until_interrupt, save_absence_proof, save_proof, select_advice};
 use crate::output::{
-    ExitStatusContext, NOT_PAID_STATUS, UNKNOWN_OUTCOME_STATUS, convert_to_exit_code, print_json, print_line,
-    print_progress, report_output_failure,
+    ExitStatusContext, NOT_PAID_STATUS, REFERENCE_USED_STATUS, UNKNOWN_OUTCOME_STATUS, convert_to_exit_code,
+    print_json, print_line, print_progress, report_output_failure,
 };
 use crate::output_file::OutputFile;
 use crate::payment_text::{describe_fields, describe_state, get_lookup_status, print_json_view};
@@ -31,19 +30,42 @@ impl Report {
     }
 
     /// `advice` is the next step after an unknown outcome.
-    pub async fn write_outcome(&self, client: &Client, outcome: &TransactionOutcome, advice: &str) -> Result<ExitCode> {
+    pub async fn write_outcome(
+        &self,
+        client: &Client,
+        payment: &Payment,
+        outcome: &TransactionOutcome,
+        advice: &str,
+    ) -> Result<ExitCode> {
         // Another order's receipt is nested, because a script would take its `status` for the payment's.
         match outcome {
+            TransactionOutcome::Expired => self.write_expiry(client, payment).await?,
             _ if !self.is_json => {}
             TransactionOutcome::Cancelled(cancel) => {
                 print_json(&serde_json::json!({ "cancel": cancel, "view": PaymentView::new(cancel, None) }))?
             }
             TransactionOutcome::Mismatch(first) => print_json(&serde_json::json!({ "mismatch": first }))?,
-            TransactionOutcome::Expired => print_json(&serde_json::json!({ "expired": true }))?,
             _ => {}
         }
-        self.write_receipt(client, require_receipt(outcome, advice)?).await?;
+        self.write_receipt(client, require_receipt(outcome, select_advice(client, payment, advice))?).await?;
         Ok(convert_to_exit_code(outcome.is_settled()))
+    }
+
+    pub async fn write_expiry(&self, client: &Client, payment: &Payment) -> Result<()> {
+        if self.is_json {
+            print_json(&serde_json::json!({ "expired": true }))?;
+        }
+        self.write_absence_proof(client, payment).await;
+        Ok(())
+    }
+
+    /// Like [`Self::write_proof`], for an order that has expired.
+    pub async fn write_absence_proof(&self, client: &Client, payment: &Payment) {
+        if let Some(file) = &self.proof_file
+            && let Err(error) = run_until_interrupt(save_absence_proof(client, payment, file)).await.flatten()
+        {
+            report_output_failure(&error.context("the proof was not saved; use `qledger payment --receipt FILE`"));
+        }
     }
 
     /// The outcome is known, so related receipts that cannot be read only leave the view incomplete.
@@ -102,15 +124,17 @@ pub fn require_receipt<'a>(outcome: &'a TransactionOutcome, advice: &str) -> Res
         TransactionOutcome::Mismatch(receipt) => {
             let view = PaymentView::new(receipt, None);
             let cause = anyhow!(
-                "the reference was used with other fields, so this order will never settle. The first {} was {}\n{}",
+                "the reference was used with other fields or another creation time, so this order will never settle. \
+                 The other order may have been paid: its {} was {}\n{}",
                 view.operation,
                 describe_state(&view),
                 describe_fields(&view, Some(receipt))
             );
-            return Err(cause).with_exit_status(NOT_PAID_STATUS, "not executed");
+            return Err(cause).with_exit_status(REFERENCE_USED_STATUS, "reference used");
         }
         TransactionOutcome::Expired => {
-            let cause = anyhow!("the transaction expired, and will never settle");
+            let cause =
+                anyhow!("the order has expired: a verified proof shows that it was never paid, and never will be");
             return Err(cause).with_exit_status(NOT_PAID_STATUS, "not executed");
         }
         // A file with invalid bytes is damaged, and the bytes that were first sent may have settled.

@@ -45,14 +45,16 @@ fn history_of_former_keys_deceives_neither_verify_nor_audit() {
         "membership rotate 0 --validator-key devnet/nodes/0/new.key --operator-key devnet/operators/0.key \
          --output rotation.json",
     );
-    workspace.run_command("membership submit --config devnet/nodes/1/node.toml rotation.json");
+    workspace.run_command(
+        "membership submit --config devnet/nodes/1/node.toml rotation.json --validator-key devnet/nodes/0/new.key",
+    );
     devnet.get_layout().edit_config(0, |config| config.key_path = Some("new.key".into())).unwrap();
     devnet.restart_node(0).unwrap();
     workspace.run_command("transfer --from 1 --to 2 --amount 7 --receipt late.json");
 
     workspace.assert_failure("verify forged.json", 1, "NOT valid");
-    workspace.assert_failure("verify early.json", 1, "CONFLICT");
-    remove_saved_conflicts(&workspace);
+    // A block of retired keys that the proof refutes is no conflict, so it stops no later command (K5).
+    workspace.run_command("verify early.json");
     workspace.assert_failure("audit forged-1", 1, "the audit FAILED");
     remove_saved_conflicts(&workspace);
     assert!(workspace.run_command("verify early.json").contains("from the listed nodes"));
@@ -78,12 +80,12 @@ fn resend_with_a_revoked_token_is_an_unknown_outcome() {
     let workspace = Workspace::create();
     let mut devnet = workspace.start_devnet();
     devnet.kill_nodes(&[2, 3]).unwrap();
-    let message = workspace.assert_failure("transfer --from 1 --to 2 --amount 5 --timeout 3", 3, "outcome unknown");
+    let message = workspace.assert_failure("transfer --from 1 --to 2 --amount 5 --timeout 15", 3, "outcome unknown");
     let resend = extract_suggested_command(&message);
     devnet.start_all().unwrap();
     workspace.run_command(resend);
 
-    workspace.write_file("tokens", &format!("member {}\n", "a".repeat(32)));
+    workspace.write_file("tokens", &format!("member {} operator\n", "a".repeat(32)));
     fs::set_permissions(workspace.get_path("tokens"), std::os::unix::fs::PermissionsExt::from_mode(0o600)).unwrap();
     devnet.get_layout().edit_config(3, |config| config.api.tokens_file = Some(workspace.get_path("tokens"))).unwrap();
     devnet.restart_node(3).unwrap();

@@ -1,113 +1,167 @@
-//! No retry pays twice after the payment window, with lying or dead nodes, stale journals or an upgrade (K16 to K23).
+//! One honest node gives an order of any age its receipt or a proof of absence, and no retry pays twice (O1 to O8).
 
-use std::fs;
 use std::sync::Arc;
+use std::time::Duration;
 
 use qledger_client::{Payment, TransactionOutcome};
 use qledger_devnet::Devnet;
 use qledger_load::keys::TestKey;
-use qledger_types::{
-    Action, Hash, HashTag, Height, Reference, Rules, SigningKey, Transaction, TransactionBody, encode,
-};
+use qledger_types::{Action, Reference, Rules};
+use serde_json::{Value, json};
 use tokio::runtime::Runtime;
 
-use crate::fixture::Workspace;
-use crate::pay_batches::move_to_new_machine;
+use crate::fixture::{Workspace, wait_until};
 use crate::proxy::{Behavior, Proxy};
-use crate::references::{UUID, build_client};
+use crate::references::{UUID, build_client, format_order, get_clock_ms};
 
-const WINDOW_BLOCKS: u64 = 100;
 const SUBMISSION_PATH: &str = "/v1/transactions/batch";
-/// The second row is rejected until account 100 is opened.
-const ROWS: &str = "from,to,amount\n1,2,10\n1,100,20\n";
+const TRANSFER: &str = "transfer --from 1 --to 2 --amount 5";
 
-fn start_short_window() -> (Workspace, Devnet) {
+pub fn start_short_window() -> (Workspace, Devnet) {
     let workspace = Workspace::create();
-    let rules = Rules { max_lifetime_ms: WINDOW_BLOCKS as u32 * 100, ..Rules::default() };
-    let devnet = workspace.start_devnet_with_rules(Some(rules));
+    let devnet = workspace.start_devnet_with_rules(Some(Rules { max_lifetime_ms: 10_000, ..Rules::default() }));
     (workspace, devnet)
 }
 
-/// Returns a node with `behavior`, a dead one, and the options that list both.
-fn start_faulty_nodes(devnet: &Devnet, behavior: Behavior) -> (Proxy, Proxy, String) {
-    let (node, dead_node) = (Proxy::start(devnet, behavior), Proxy::start(devnet, Behavior::Down));
-    let options = format!("--node {} --node {}", node.url, dead_node.url);
-    (node, dead_node, options)
+/// Waits until an order that was created now has expired, and with it every earlier one.
+pub fn wait_for_expiry(devnet: &Devnet) {
+    let (client, runtime) = (build_client(devnet), Runtime::new().unwrap());
+    let payment = Payment::generate(1, Action::Cancel, get_clock_ms());
+    wait_until(|| runtime.block_on(client.find_outcome(&payment)).unwrap() == Some(TransactionOutcome::Expired));
 }
 
-fn format_creation_time() -> String {
-    format!("--created-at {}", jiff::Timestamp::now())
-}
-
-fn open_account_100(workspace: &Workspace) {
-    workspace.run_command("key generate new.key");
-    workspace.run_command("account open --from 0 --amount 1000000000 --new-key new.key");
-}
-
-fn sign_version_1(devnet: &Devnet, reference: Reference, amount: u64, expiry_height: Height) -> Transaction {
-    let (key, action) = (TestKey::new(1), Action::Transfer { to: 2, amount });
-    let body = TransactionBody::new(1, key.get_public_key(), action, reference, expiry_height);
-    body.try_sign(&devnet.get_genesis().compute_chain_id(), &key).unwrap()
-}
-
-fn settle_transaction(devnet: &Devnet, transaction: &Transaction) {
-    assert!(Runtime::new().unwrap().block_on(build_client(devnet).submit_transaction(transaction)).is_settled());
+/// Returns the nodes, and the options that list them in order.
+fn start_proxies<const N: usize>(devnet: &Devnet, behaviors: [Behavior; N]) -> ([Proxy; N], String) {
+    let proxies = behaviors.map(|behavior| Proxy::start(devnet, behavior));
+    let options = format!("--node {}", proxies.each_ref().map(|proxy| proxy.url.as_str()).join(","));
+    (proxies, options)
 }
 
 #[test]
-fn retry_through_a_lying_node_returns_the_first_receipt_or_signs_nothing() {
+fn test_bug_1202_one_honest_node_decides_an_order_of_any_age() {
     let (workspace, devnet) = start_short_window();
-    let (transfer, created_at) =
-        (format!("transfer --from 1 --to 2 --amount 5 --reference {UUID}"), format_creation_time());
-    let first = workspace.run_for_json(&transfer);
-    workspace.wait_for_blocks(WINDOW_BLOCKS);
+    let (paid, unsent) = (format_order(1, get_clock_ms()), format_order(2, get_clock_ms()));
+    let older_than_the_chain = format_order(3, get_clock_ms() - 20 * 60_000);
+    let first = workspace.run_for_json(&format!("{TRANSFER} {paid}"));
+    workspace.write_file("legs.csv", "from,to,amount\n1,2,10\n3,2,20\n");
+    wait_for_expiry(&devnet);
 
-    let (lying_node, _dead_node, nodes) = start_faulty_nodes(&devnet, Behavior::DenyReceipts);
-    for option in ["", "--unused-through 1", &created_at] {
-        assert_eq!(workspace.run_for_json(&format!("{transfer} {nodes} {option}")), first);
-        assert_eq!(
-            workspace.run_for_json(&format!("payment --from 1 --reference {UUID} {nodes} {option}"))["id"],
-            first["id"]
-        );
-        workspace.assert_failure(&format!("cancel --from 1 --reference {UUID} {nodes} {option}"), 1, "has settled");
+    let faults =
+        [Behavior::Down, Behavior::ReplaceResults(0), Behavior::ReplaceResults(3), Behavior::ReplaceResults(4)];
+    for (number, fault) in (10..).zip(faults) {
+        let (_proxies, nodes) = start_proxies(&devnet, [fault, Behavior::Down, Behavior::Honest]);
+        assert_eq!(workspace.run_for_json(&format!("{TRANSFER} {paid} {nodes}")), first);
+        assert_eq!(workspace.run_for_json(&format!("payment --from 1 {paid} {nodes}")), first);
+        workspace.assert_failure(&format!("cancel --from 1 {paid} {nodes}"), 1, "has settled");
+        for order in [&unsent, &older_than_the_chain] {
+            for command in [TRANSFER, "payment --from 1", "group send legs.csv --total 30"] {
+                workspace.assert_failure(&format!("{command} {order} {nodes} --json"), 1, r#"{"expired":true}"#);
+            }
+            workspace.run_command(&format!("cancel --from 1 {order} {nodes}"));
+        }
+        workspace.run_command(&format!("{TRANSFER} {} {nodes}", format_order(number, get_clock_ms())));
     }
-    assert_eq!(lying_node.count_requests(SUBMISSION_PATH), 0);
+    workspace.assert_received(2, 25);
+}
 
-    let (lying_node, dead_node, nodes) = start_faulty_nodes(&devnet, Behavior::DenyReceiptsAndStatements);
-    let message = workspace.assert_failure(&format!("{transfer} {nodes} --timeout 3"), 3, "--created-at");
-    assert!(message.contains(&dead_node.url), "{message}");
-    assert_eq!(lying_node.count_requests(SUBMISSION_PATH), 0);
+#[test]
+fn lying_node_alone_gives_no_outcome_and_causes_no_second_payment() {
+    let (workspace, devnet) = start_short_window();
+    let order = format_order(1, get_clock_ms());
+    workspace.run_command(&format!("{TRANSFER} {order}"));
+    wait_for_expiry(&devnet);
+    for code in [0, 3] {
+        let (_proxies, nodes) = start_proxies(&devnet, [Behavior::ReplaceResults(code), Behavior::Down]);
+        for command in [TRANSFER, "payment --from 1", "cancel --from 1"] {
+            workspace.assert_unknown_outcome(&format!("{command} {order} {nodes}"), "outcome unknown");
+        }
+    }
     workspace.assert_received(2, 5);
 }
 
 #[test]
-fn test_bug_114_orders_without_a_creation_time_need_every_listed_node() {
+fn test_bug_1204_used_reference_has_its_own_exit_status() {
     let (workspace, devnet) = start_short_window();
-    let (node, dead_node, nodes) = start_faulty_nodes(&devnet, Behavior::Honest);
-    workspace.write_file("rows.csv", "from,to,amount\n1,2,10\n3,2,20\n");
-    let commands = [
-        format!("transfer --from 1 --to 2 --amount 5 --reference {UUID}"),
-        "pay rows.csv --batch-id b --total 30".into(),
-        format!("group send rows.csv --reference {:032} --total 30", 7),
-    ];
-    for command in &commands {
-        workspace.assert_failure(&format!("{command} {nodes} --timeout 3"), 3, &dead_node.url);
+    let created_ms = get_clock_ms();
+    let first = workspace.run_for_json(&format!("{TRANSFER} {}", format_order(1, created_ms)));
+    let other_fields = format!("transfer --from 1 --to 2 --amount 6 {}", format_order(1, created_ms));
+    // The ledger rejects the later order as a duplicate. The earlier one is below the floor, and has a proof of absence.
+    let [later, earlier] = [created_ms + 2000, created_ms - 600_000].map(|time_ms| format_order(1, time_ms));
+    let assert_reference_used = || {
+        let commands = [&later, &earlier]
+            .map(|order| [TRANSFER, "payment --from 1", "cancel --from 1"].map(|command| format!("{command} {order}")));
+        for command in commands.as_flattened().iter().chain([&other_fields]) {
+            workspace.assert_failure(command, 5, first["id"].as_str().unwrap());
+        }
+    };
+    assert_reference_used();
+    let output = workspace.build_command(&format!("{other_fields} --json")).output().unwrap();
+    assert_eq!(serde_json::from_slice::<Value>(&output.stdout).unwrap()["mismatch"]["id"], first["id"]);
+    wait_for_expiry(&devnet);
+    assert_reference_used();
+    workspace.assert_received(2, 5);
+}
+
+#[test]
+fn saved_proof_of_absence_verifies_offline_for_its_own_order_only() {
+    let (workspace, mut devnet) = start_short_window();
+    let created_ms = get_clock_ms();
+    workspace.run_command(&format!("{TRANSFER} {}", format_order(1, created_ms)));
+    wait_for_expiry(&devnet);
+    workspace.assert_failure(&format!("{TRANSFER} {} --receipt proof.json", format_order(2, created_ms)), 1, "expired");
+    let document: Value = serde_json::from_str(&workspace.read_file("proof.json")).unwrap();
+    let header = workspace.run_command(&format!("header {}", document["certified"]["header"]["height"]));
+    devnet.stop_all().unwrap();
+
+    let verify = format!("verify proof.json --trusted-header {}", header.trim());
+    assert!(workspace.run_command(&verify).contains("was never paid"));
+    for (pointer, value) in [
+        ("/reference", json!(format!("{:032x}", 1))),
+        ("/created_ms", json!(created_ms + 3_600_000)),
+        ("/absence/sealed_count", json!(0)),
+    ] {
+        let mut edited = document.clone();
+        *edited.pointer_mut(pointer).unwrap() = value;
+        workspace.write_file("proof.json", &edited.to_string());
+        workspace.assert_failure(&verify, 1, "do not show that the order is absent");
     }
+}
+
+#[test]
+fn test_bug_114_order_without_a_creation_time_is_not_signed() {
+    let workspace = Workspace::create();
+    let devnet = workspace.start_devnet();
+    let ([node], nodes) = start_proxies(&devnet, [Behavior::Honest]);
+    workspace.write_file("legs.csv", "from,to,amount\n1,2,10\n3,2,20\n");
+    for command in [TRANSFER, "cancel --from 1", "group send legs.csv --total 30"] {
+        workspace.assert_failure(&format!("{command} --reference {UUID} {nodes}"), 2, "--created-at");
+    }
+    let future_order = format_order(1, get_clock_ms() + 3_600_000);
+    workspace.assert_failure(&format!("{TRANSFER} {future_order} {nodes}"), 2, "in the future");
     assert_eq!(node.count_requests(SUBMISSION_PATH), 0);
-    // More nodes than one survey asks.
-    let proxies = Vec::from_iter((0..17).map(|_| Proxy::start(&devnet, Behavior::Honest)));
-    let urls = Vec::from_iter(proxies.iter().map(|proxy| proxy.url.as_str())).join(",");
-    for command in &commands {
-        workspace.run_command(&format!("{command} --node {urls}"));
-    }
-    workspace.assert_received(2, 65);
+}
+
+#[test]
+fn payment_is_sent_without_a_lookup() {
+    let workspace = Workspace::create();
+    let devnet = workspace.start_devnet();
+    let ([node], nodes) = start_proxies(&devnet, [Behavior::Honest]);
+    let first = workspace.run_for_json(&format!("{TRANSFER} {nodes}"));
+    let counts = [SUBMISSION_PATH, "lookup", "statement"].map(|path| node.count_requests(path));
+    assert_eq!(counts, [1, 0, 0]);
+    // The generated reference contains the creation time.
+    assert_eq!(
+        workspace.run_for_json(&format!("{TRANSFER} --reference {}", first["reference"].as_str().unwrap())),
+        first
+    );
+    workspace.assert_received(2, 5);
 }
 
 #[test]
 fn test_bug_220_refused_sender_does_not_block_the_rest_of_its_bulk() {
     let workspace = Workspace::create();
     let devnet = workspace.start_devnet();
-    let build_payment = |from| Payment::new(from, Reference(rand::random()), Action::Transfer { to: 2, amount: 5 });
+    let build_payment = |from| Payment::generate(from, Action::Transfer { to: 2, amount: 5 }, get_clock_ms());
     let mut payments = [1, 3, 1, 1_000_000, 1].map(build_payment);
     payments[4].action = Action::RotateKey { key: qledger_types::PublicKey([0; 32]) };
     let client = build_client(&devnet);
@@ -118,233 +172,112 @@ fn test_bug_220_refused_sender_does_not_block_the_rest_of_its_bulk() {
 }
 
 #[test]
-fn payment_with_a_creation_time_is_sent_without_a_lookup() {
+fn test_bug_834_each_row_of_a_bulk_has_the_outcome_of_its_own_creation_time() {
     let workspace = Workspace::create();
     let devnet = workspace.start_devnet();
-    let node = Proxy::start(&devnet, Behavior::Honest);
-    let transfer = format!("transfer --from 1 --to 2 --amount 5 --reference {UUID} --node {}", node.url);
-    workspace.assert_failure(&format!("{transfer} --created-at 2999-01-01T00:00:00Z"), 2, "in the future");
-    let transfer = format!("{transfer} {}", format_creation_time());
-    let first = workspace.run_for_json(&transfer);
-    let counts = [SUBMISSION_PATH, "payments", "statement"].map(|path| node.count_requests(path));
-    assert_eq!(counts, [1, 0, 0]);
-    assert_eq!(workspace.run_for_json(&transfer), first);
-    workspace.assert_received(2, 5);
+    let (client, runtime, now_ms) = (build_client(&devnet), Runtime::new().unwrap(), get_clock_ms());
+    let mut payments = [now_ms, now_ms, 1000, now_ms + 3_600_000, now_ms]
+        .map(|created_ms| Payment::generate(1, Action::Transfer { to: 2, amount: 5 }, created_ms));
+    payments[4] = Payment::new(1, Reference([1; 16]), payments[4].action);
+    let first = runtime.block_on(client.send_payment(&payments[0], Arc::new(TestKey::new(1))));
+    let outcomes = runtime.block_on(client.send_payments(&payments, &|_| Arc::new(TestKey::new(1))));
+    let has_reason = |index: usize, text| matches!(&outcomes[index], TransactionOutcome::Unknown { reason } if reason.contains(text));
+    assert!(first.is_settled() && outcomes[0] == first && outcomes[1].is_settled(), "{outcomes:?}");
+    assert_eq!(outcomes[2], TransactionOutcome::Expired);
+    assert!(has_reason(3, "in the future") && has_reason(4, "no UUIDv7"), "{outcomes:?}");
+    workspace.assert_received(2, 10);
 }
 
 #[test]
-fn group_sign_checks_every_sender() {
-    let (workspace, _devnet) = start_short_window();
-    workspace.run_command("key generate new.key");
-    workspace.run_command("account open --from 0 --amount 100 --new-key new.key");
-    workspace.write_file("legs.csv", "from,to,amount\n1,2,7\n100,2,7\n");
-    workspace.run_command(&format!("group prepare legs.csv --reference {UUID} --total 14 --output group.json"));
-    workspace.run_command(&format!("cancel --from 100 --key new.key --reference {UUID}"));
-    let (sign, unsigned) = (
-        format!("group sign group.json --legs legs.csv --reference {UUID} --key new.key"),
-        workspace.read_file("group.json"),
+fn lookup_proves_orders_of_more_blocks_than_one_answer_has() {
+    let (workspace, devnet) = start_short_window();
+    let (client, runtime) = (build_client(&devnet), Runtime::new().unwrap());
+    let (mut payments, mut expected) = (Vec::new(), Vec::new());
+    for _ in 0..12 {
+        let [sent, unsent] =
+            [(); 2].map(|()| Payment::generate(1, Action::Transfer { to: 2, amount: 1 }, get_clock_ms()));
+        let outcome = runtime.block_on(client.send_payment(&sent, Arc::new(TestKey::new(1))));
+        assert_eq!(runtime.block_on(client.find_outcomes(&[sent, unsent])).unwrap(), [Some(outcome.clone()), None]);
+        payments.extend([sent, unsent]);
+        expected.extend([outcome, TransactionOutcome::Expired]);
+        // Each second is sealed by another block.
+        std::thread::sleep(Duration::from_secs(1));
+    }
+    wait_for_expiry(&devnet);
+    assert_eq!(runtime.block_on(client.send_payments(&payments, &|_| Arc::new(TestKey::new(1)))), expected);
+    assert_eq!(
+        runtime.block_on(client.find_outcomes(&payments)).unwrap(),
+        Vec::from_iter(expected.into_iter().map(Some))
     );
-    for option in [String::new(), format_creation_time()] {
-        workspace.assert_failure(&format!("{sign} {option}"), 3, "for account 100");
-    }
-    assert_eq!(workspace.read_file("group.json"), unsigned);
+    workspace.assert_received(2, 12);
 }
 
 #[test]
-fn reference_of_rule_version_1_is_not_signed_after_the_upgrade() {
-    let workspace = Workspace::create();
-    let devnet = workspace.start_devnet_with_rules(None);
-    settle_transaction(&devnet, &sign_version_1(&devnet, Reference::parse_text(UUID).unwrap(), 5, 1000));
-    workspace.run_command("upgrade");
-    let node = Proxy::start(&devnet, Behavior::Honest);
-    for option in ["--unused-through 0", &format_creation_time(), ""] {
-        workspace.run_command(&format!(
-            "transfer --from 1 --to 2 --amount 5 --reference {UUID} --node {} {option}",
-            node.url
-        ));
-        workspace.assert_received(2, 5);
-    }
-    assert_eq!(node.count_requests(SUBMISSION_PATH), 0);
-}
-
-#[test]
-fn copy_of_a_batch_of_rule_version_1_is_refused_after_the_upgrade() {
-    let workspace = Workspace::create();
-    let devnet = workspace.start_devnet_with_rules(None);
-    // An earlier release gave each row a random reference.
-    settle_transaction(&devnet, &sign_version_1(&devnet, Reference(rand::random()), 10, 1000));
-    workspace.run_command("upgrade");
-    workspace.assert_failure(&move_to_new_machine(&workspace, ROWS, 30), 3, "paid under rule version 1");
-    workspace.run_command(&move_to_new_machine(&workspace, "from,to,amount\n1,2,11\n", 11));
-    workspace.assert_received(2, 21);
-}
-
-#[test]
-fn unresolved_rows_of_a_version_1_journal_are_paid_once_after_the_upgrade() {
-    let workspace = Workspace::create();
-    let devnet = workspace.start_devnet_with_rules(None);
-    let [settled, expired] = [(10, 1000), (20, 1)]
-        .map(|(amount, expiry_height)| sign_version_1(&devnet, Reference(rand::random()), amount, expiry_height));
-    settle_transaction(&devnet, &settled);
-    let rows = [settled, expired].map(|transaction| {
-        let bytes: [u8; 176] = zerocopy::transmute!(transaction);
-        (1u32, 2u32, transaction.body.amount.get(), "", bytes, None::<u64>)
-    });
-    let entry = encode(&(0u8, &rows[..]));
-    let (chain_id, length) = (devnet.get_genesis().compute_chain_id(), 68 + entry.len() as u64);
-    let prefix = encode(&(*b"QLEDGERP", 1u32, chain_id, length, !length, entry.len() as u32, crc32fast::hash(&entry)));
-    fs::write(workspace.get_path("journal"), [prefix, entry].concat()).unwrap();
-    workspace.write_file("batch.csv", "from,to,amount\n1,2,10\n1,2,20\n");
-    let command = "pay batch.csv --batch-id b --total 30 --journal journal";
-    workspace.assert_failure(command, 3, "qledger upgrade");
-    workspace.run_command("upgrade");
-    assert!(workspace.run_command(command).contains("2 settled;"));
-    workspace.assert_received(2, 30);
-}
-
-/// Pays `ROWS` from `batch.csv`, and returns the command that pays a correction of the rejected row.
-fn pay_and_correct_rejected_row(workspace: &Workspace) -> &'static str {
-    workspace.write_file("batch.csv", ROWS);
-    workspace.assert_failure("pay batch.csv --batch-id january --total 30", 1, "1 settled, 1 rejected;");
-    workspace.write_file("batch.csv", &ROWS.replace(",20", ",19"));
-    "pay batch.csv --batch-id january --total 29"
-}
-
-#[test]
-fn stale_journal_does_not_pay_a_correction_of_a_row_that_another_copy_retried() {
-    let (workspace, devnet) = start_short_window();
-    let correction = pay_and_correct_rejected_row(&workspace);
-    let retry = format!("{} --retry-rejected", move_to_new_machine(&workspace, ROWS, 30));
-    workspace.assert_failure(&retry, 1, "1 settled, 1 rejected;");
-    open_account_100(&workspace);
-    workspace.run_command(&retry);
-    workspace.wait_for_blocks(WINDOW_BLOCKS);
-
-    let (lying_node, dead_node, with_dead_node) = start_faulty_nodes(&devnet, Behavior::DenyReceipts);
-    let honest_node = Proxy::start(&devnet, Behavior::Honest);
-    for (nodes, message) in [
-        (String::new(), "from 1, to 100, amount 20"),
-        (format!("--node {} --node {}", lying_node.url, honest_node.url), "from 1, to 100, amount 20"),
-        (format!("{with_dead_node} --timeout 3"), &dead_node.url),
-    ] {
-        fs::copy(workspace.get_path("batch.csv.pay-journal"), workspace.get_path("stale")).unwrap();
-        workspace.assert_failure(&format!("{correction} --journal stale {nodes}"), 3, message);
-    }
-    assert_eq!(lying_node.count_requests(SUBMISSION_PATH), 0);
-    workspace.assert_received(100, 20);
-}
-
-#[test]
-fn corrected_row_is_neither_retried_nor_corrected_by_another_copy() {
-    let (workspace, _devnet) = start_short_window();
-    let correction = pay_and_correct_rejected_row(&workspace);
-    open_account_100(&workspace);
-    workspace.run_command(correction);
-    let copy = move_to_new_machine(&workspace, ROWS, 30);
-    workspace.assert_failure(&format!("{copy} --retry-rejected"), 3, "replaced by a corrected file");
-    workspace.write_file("copy/renamed.csv", &ROWS.replace(",20", ",18"));
-    workspace.assert_failure(&copy.replace("30", "28"), 3, "has added or corrected rows");
-    workspace.assert_received(100, 19);
-}
-
-#[test]
-fn copy_of_a_batch_pays_nothing_through_a_lying_node() {
-    let (workspace, devnet) = start_short_window();
-    let command = format!("{} --retry-rejected", move_to_new_machine(&workspace, ROWS, 30));
-    workspace.assert_failure(&command, 1, "1 settled, 1 rejected;");
-    open_account_100(&workspace);
-    workspace.run_command(&command);
-    workspace.wait_for_blocks(WINDOW_BLOCKS);
-
-    let (lying_node, _dead_node, nodes) = start_faulty_nodes(&devnet, Behavior::DenyReceipts);
-    workspace.run_command(&format!("{} {nodes}", move_to_new_machine(&workspace, ROWS, 30)));
-    workspace.assert_received(2, 10);
-    workspace.assert_received(100, 20);
-    let changed = move_to_new_machine(&workspace, "from,to,amount\n1,2,11\n", 11);
-    workspace.assert_failure(&format!("{changed} {nodes}"), 3, "already used");
-    assert_eq!(lying_node.count_requests(SUBMISSION_PATH), 0);
-}
-
-#[test]
-fn marker_of_the_older_form_still_binds_its_batch_id() {
-    let (workspace, devnet) = start_short_window();
-    let hash = Hash::from_value(HashTag::BatchContent, &(vec![(1u32, 2u32, 10u64, 0u32)], false));
-    let action = Action::Transfer { to: 1, amount: u64::from_le_bytes(*hash.0.first_chunk().unwrap()) };
-    let marker = Payment::new(1, Hash::from_value(HashTag::BatchReference, &"january").into(), action);
-    let outcome =
-        Runtime::new().unwrap().block_on(build_client(&devnet).send_payment(&marker, Arc::new(TestKey::new(1))));
-    assert!(matches!(outcome, TransactionOutcome::Executed(_)), "{outcome:?}");
-    workspace.assert_failure(&move_to_new_machine(&workspace, "from,to,amount\n1,2,11\n", 11), 3, "already used");
-    workspace.run_command(&move_to_new_machine(&workspace, "from,to,amount\n1,2,10\n", 10));
-    workspace.assert_received(2, 10);
-}
-
-#[test]
-fn batch_without_its_journal_is_refused_for_another_sender() {
-    let (workspace, _devnet) = start_short_window();
-    workspace.write_file("batch.csv", "to,amount\n2,10\n");
-    workspace.run_command("pay batch.csv --batch-id b --total 10 --from 1");
-    fs::remove_file(workspace.get_path("batch.csv.pay-journal")).unwrap();
-    workspace.assert_failure("pay batch.csv --batch-id b --total 10 --from 3", 3, "from the accounts [1]");
-    workspace.run_command("pay batch.csv --batch-id b --total 10 --from 1");
-    workspace.assert_received(2, 10);
-}
-
-#[test]
-fn old_bound_settles_after_the_block_interval_is_lowered() {
-    let (workspace, _devnet) = start_short_window();
-    // The window shrinks to 20 blocks, and then grows to 100 without regaining its removed buckets.
-    workspace.run_command("membership propose parameters --block-interval-ms 500");
-    workspace.wait_for_blocks(20);
-    workspace.run_command("membership propose parameters --block-interval-ms 100");
-    workspace.run_command(&format!("transfer --from 1 --to 2 --amount 5 --reference {UUID} --unused-through 0"));
-    workspace.assert_received(2, 5);
-}
-
-#[test]
-fn batch_settles_behind_a_proxy_with_a_body_limit() {
+fn orders_settle_and_are_found_behind_a_proxy_with_a_body_limit() {
     let workspace = Workspace::create();
     let devnet = workspace.start_devnet();
-    let node = Proxy::start(&devnet, Behavior::LimitBodyBytes(128 << 10));
-    workspace.write_file("batch.csv", &format!("from,to,amount\n{}", "1,2,1\n".repeat(5000)));
-    workspace.run_command(&format!("pay batch.csv --batch-id b --total 5000 --node {}", node.url));
+    let node = Proxy::start(&devnet, Behavior::LimitBodyBytes(100 << 10));
+    let (client, runtime) = (node.build_client(&devnet), Runtime::new().unwrap());
+    let payments =
+        Vec::from_iter((0..5000).map(|_| Payment::generate(1, Action::Transfer { to: 2, amount: 1 }, get_clock_ms())));
+    let outcomes = runtime.block_on(client.send_payments(&payments, &|_| Arc::new(TestKey::new(1))));
+    assert!(runtime.block_on(client.find_outcomes(&payments)).unwrap().into_iter().eq(outcomes.into_iter().map(Some)));
     workspace.assert_received(2, 5000);
 }
 
 #[test]
-fn prepared_group_keeps_its_time_to_settle_after_the_block_interval_is_lowered() {
+fn batch_record_is_proved_although_a_node_denies_it() {
     let workspace = Workspace::create();
-    let _devnet = workspace.start_devnet_with_rules(Some(Rules { max_lifetime_ms: 40_000, ..Rules::default() }));
-    open_account_100(&workspace);
-    workspace.run_command("membership propose parameters --block-interval-ms 1000");
-    workspace.write_file("legs.csv", "from,to,amount\n100,2,7\n100,3,7\n");
-    workspace.run_command(&format!("group prepare legs.csv --reference {UUID} --total 14 --output group.json"));
-    workspace.run_command(&format!("group sign group.json --legs legs.csv --reference {UUID} --key new.key"));
-    workspace.run_command("membership propose parameters --block-interval-ms 100");
-    workspace.wait_for_blocks(50);
-    let first = workspace.run_for_json("group submit group.json");
+    let devnet = workspace.start_devnet();
+    let (client, runtime, record_id) = (build_client(&devnet), Runtime::new().unwrap(), Reference([7; 16]));
+    let store_record = |byte| {
+        let action = Action::RecordBatch { record_id, digest: qledger_types::RecordDigest([byte; 10]) };
+        let payment = Payment::generate(1, action, get_clock_ms());
+        (payment, runtime.block_on(client.send_payment(&payment, Arc::new(TestKey::new(1)))))
+    };
+    let ((first, outcome), (_, second_outcome)) = (store_record(1), store_record(2));
+    assert!(outcome.is_settled(), "{outcome:?}");
+    assert_eq!(second_outcome.get_receipt().unwrap().reason.as_deref(), Some("record_exists"));
 
-    let document: serde_json::Value = serde_json::from_str(&workspace.read_file("group.json")).unwrap();
-    workspace.write_file("version-1.json", &serde_json::json!({"version": 1, "legs": document["legs"]}).to_string());
-    assert_eq!(workspace.run_for_json("group submit version-1.json"), first);
+    let ([lying_node, honest_node], _) = start_proxies(&devnet, [Behavior::DenyReceipts, Behavior::Honest]);
+    let options = qledger_client::ClientOptions { state: qledger_client::StateLocation::Memory, ..Default::default() };
+    let urls = [lying_node.url.clone(), honest_node.url.clone()];
+    let client = qledger_client::Client::new(devnet.get_genesis().clone(), &urls, options).unwrap();
+    let ids = [1, 2].map(|from| qledger_types::PaymentId { from, reference: record_id });
+    runtime.block_on(client.get_header(outcome.get_receipt().unwrap().height)).unwrap();
+    let records = runtime.block_on(client.find_batch_records(&ids)).unwrap();
+    let fields =
+        Vec::from_iter(records.iter().map(|record| record.map(|record| (record.digest.0, Some(record.created_ms)))));
+    assert_eq!(fields, [Some(([1; 10], first.created_at_ms)), None]);
+    // A record is no hold.
+    assert_eq!(workspace.run_for_json("balance 1")["held"].as_str().unwrap_or("0"), "0");
+}
+
+#[test]
+fn group_names_a_later_start_and_settles_once_from_then_on() {
+    let (workspace, devnet) = start_short_window();
+    workspace.run_command("key generate new.key");
+    workspace.run_command("account open --from 0 --amount 100 --new-key new.key");
+    workspace.write_file("legs.csv", "from,to,amount\n100,2,7\n100,3,7\n");
+    for (number, lead_ms) in [(1, 5 * 3_600_000), (2, 30_000)] {
+        let order = format_order(number, get_clock_ms() + lead_ms);
+        workspace.run_command(&format!("group prepare legs.csv {order} --total 14 --output {number}.json"));
+        workspace.run_command(&format!("group sign {number}.json --legs legs.csv {order} --key new.key"));
+    }
+    workspace.assert_unknown_outcome("group submit 1.json", "again later");
+    // An order that had named the time of its signing expires meanwhile.
+    wait_for_expiry(&devnet);
+    assert_eq!(workspace.run_for_json("group submit 2.json"), workspace.run_for_json("group submit 2.json"));
     workspace.assert_received(2, 7);
 }
 
 #[test]
-fn bulk_with_a_reference_that_the_entry_node_refuses_pays_its_other_rows() {
+fn group_of_which_one_sender_cancelled_never_settles() {
     let workspace = Workspace::create();
-    let devnet = workspace.start_devnet();
-    let first =
-        workspace.run_for_json(&format!("transfer --from 1 --to 2 --amount 5 --reference {}", Reference([1; 16])));
-    // This bound is wrong for the first row, so only the entry node finds its result.
-    let unused_through = first["height"].as_u64().unwrap();
-    let build_payment = |byte| Payment {
-        unused_through: Some(unused_through),
-        ..Payment::new(1, Reference([byte; 16]), Action::Transfer { to: 2, amount: 5 })
-    };
-    let (client, payments) = (build_client(&devnet), [1, 2, 3].map(build_payment));
-    let outcomes =
-        Runtime::new().unwrap().block_on(client.send_payments(&payments, &|from| Arc::new(TestKey::new(from))));
-    assert!(outcomes.iter().all(TransactionOutcome::is_settled), "{outcomes:?}");
-    workspace.assert_received(2, 15);
+    let _devnet = workspace.start_devnet();
+    workspace.write_file("legs.csv", "from,to,amount\n1,2,7\n3,2,7\n");
+    let order = format_order(1, get_clock_ms());
+    workspace.run_command(&format!("cancel --from 3 {order}"));
+    workspace.assert_failure(&format!("group send legs.csv --total 14 {order}"), 1, "account 3 cancelled");
+    workspace.assert_received(2, 0);
 }

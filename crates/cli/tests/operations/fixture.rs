@@ -88,6 +88,25 @@ impl Workspace {
         );
         text
     }
+
+    /// Runs a repeatable command until its timeout, and requires exit status 3 with `expected_text`.
+    /// On a busy machine the timeout may pass before the submission. The command is then repeated with a longer one.
+    #[track_caller]
+    pub fn assert_unknown_outcome(&self, command_line: &str, expected_text: &str) {
+        for timeout_seconds in [2, 8] {
+            let text = self.assert_failure(&format!("{command_line} --timeout {timeout_seconds}"), 3, "");
+            if text.contains(expected_text) {
+                return;
+            }
+            assert!(text.contains("nothing was sent"), "{command_line}: {text}");
+        }
+        self.assert_failure(&format!("{command_line} --timeout 30"), 3, expected_text);
+    }
+}
+
+/// Names a new batch.
+pub fn format_batch_options() -> String {
+    format!("--batch-id b --created-at {}", jiff::Timestamp::now())
 }
 
 #[track_caller]

@@ -13,8 +13,6 @@ mod membership;
 mod mistakes;
 mod output_files;
 mod pay;
-mod pay_batches;
-mod pay_copies;
 mod proxy;
 mod references;
 mod signer;

@@ -1,13 +1,14 @@
 //! Funding, members' accounts, holds and groups. Each command runs twice with one reference, and takes effect once.
 
 use std::hash::{DefaultHasher, Hash, Hasher};
+use std::sync::LazyLock;
 
 use qledger_devnet::Devnet;
 use qledger_types::{Member, Rules};
 use serde_json::Value;
 
 use crate::fixture::Workspace;
-use crate::references::UUID;
+use crate::references::{UUID, get_clock_ms};
 
 /// Account 0 is the issuer, and account 1 acts for member 1.
 fn start_devnet(workspace: &Workspace) -> Devnet {
@@ -15,13 +16,16 @@ fn start_devnet(workspace: &Workspace) -> Devnet {
     for name in ["a", "b"] {
         workspace.run_command(&format!("key generate {name}.key"));
     }
-    workspace.start_devnet_with_rules(Some(Rules { version: 2, issuer: Some(0), members, ..Rules::default() }))
+    workspace.start_devnet_with_rules(Some(Rules { issuer: Some(0), members, ..Rules::default() }))
 }
 
+/// A UUIDv7.
 fn derive_reference(command: &str) -> String {
-    let mut hasher = DefaultHasher::new();
+    static CREATED_MS: LazyLock<u64> = LazyLock::new(get_clock_ms);
+    let (mut hasher, mut suffix) = (DefaultHasher::new(), [0; 10]);
     command.hash(&mut hasher);
-    format!("{:032x}", hasher.finish())
+    suffix[2..].copy_from_slice(&hasher.finish().to_le_bytes());
+    qledger_client::build_reference(*CREATED_MS, suffix).to_string()
 }
 
 #[track_caller]
@@ -35,7 +39,7 @@ fn run_twice(workspace: &Workspace, command: &str) -> Value {
 #[track_caller]
 fn assert_mismatch(workspace: &Workspace, command: &str, field: &str, replacement: &str) {
     let retry = format!("{} --reference {}", command.replace(field, replacement), derive_reference(command));
-    workspace.assert_failure(&retry, 1, "used with other fields");
+    workspace.assert_failure(&retry, 5, "used with other fields");
 }
 
 #[test]
@@ -50,7 +54,7 @@ fn member_opens_freezes_and_recovers_an_account_that_the_issuer_funds() {
     run_twice(&workspace, "defund 100 --from 0 --amount 20");
     workspace.assert_failure("fund 100 --from 1 --amount 70", 1, "not_authorized");
 
-    workspace.assert_failure("account freeze 100 --from 1 --only debits", 1, "needs rule version 3");
+    run_twice(&workspace, "account freeze 100 --from 1 --only debits");
     workspace.run_command("transfer --from 3 --to 100 --amount 4");
     run_twice(&workspace, "account freeze 100 --from 1");
     workspace.assert_failure("transfer --from 100 --to 2 --amount 1 --key a.key", 1, "debits_frozen");
@@ -78,11 +82,21 @@ fn hold_is_posted_in_part_or_voided_by_its_payer_only() {
     workspace.assert_failure(&holds[0].replace("2999", "2001"), 1, "hold_expired");
     let [first, second] = holds.map(derive_reference);
     workspace.assert_failure(&format!("hold post {first} --from 3 --amount 5"), 3, "unknown_hold");
-    workspace.assert_failure(&format!("hold post {first} --from 3 --amount 5 --reference {UUID}"), 1, "unknown_hold");
+    let reference = derive_reference("post");
+    workspace.assert_failure(
+        &format!("hold post {first} --from 3 --amount 5 --reference {reference}"),
+        1,
+        "unknown_hold",
+    );
+    workspace.assert_failure(&format!("payment --from 2 --reference {first}"), 3, "50 held");
     let post = format!("hold post {first} --from 2 --amount 5");
     run_twice(&workspace, &post);
     assert_mismatch(&workspace, &post, &first, &second);
     assert_eq!(run_twice(&workspace, &format!("hold void {second} --from 2"))["from_balance"], "999999995");
+    workspace.run_command(&format!("payment --from 2 --reference {first}"));
+    workspace.assert_failure(&format!("payment --from 2 --reference {second}"), 1, "voided");
+    // Without a reference of its own, a repeat has the receipt that released the hold.
+    assert_eq!(workspace.run_for_json(&post), run_twice(&workspace, &post));
     workspace.assert_received(3, 5);
 }
 
@@ -97,10 +111,11 @@ fn group_settles_whole_and_once() {
     workspace.write_file("legs.csv", "from,to,amount\n2,4,1\n");
     assert_mismatch(&workspace, send, "4096", "1");
     workspace.write_file("legs.csv", &format!("from,to,amount\n{rows}2,4,1\n"));
-    workspace.assert_failure(&format!("group send legs.csv --total 4097 --reference {UUID}"), 3, "4097 legs");
+    let reference = derive_reference("rejected");
+    workspace.assert_failure(&format!("group send legs.csv --total 4097 --reference {reference}"), 3, "4097 legs");
     workspace.write_file("legs.csv", "from,to,amount\n2,4,1\n3,500,1\n");
     workspace.assert_failure(
-        &format!("group send legs.csv --total 2 --reference {UUID}"),
+        &format!("group send legs.csv --total 2 --reference {reference}"),
         1,
         "leg 1: rejected (unknown_recipient)",
     );
@@ -115,15 +130,16 @@ fn senders_check_and_sign_a_group_offline() {
     workspace.run_command("account rotate-key 3 --new-key b.key");
     workspace.write_file("legs.csv", "from,to,amount\n2,3,10\n3,2,4\n");
     workspace.write_file("other.csv", "from,to,amount\n2,3,10\n3,2,9\n");
-    workspace.run_command(&format!("group prepare legs.csv --total 14 --reference {UUID} --output a.json"));
+    let sign = format!("group sign --reference {UUID} --created-at {}", jiff::Timestamp::now());
+    let order = sign.trim_start_matches("group sign ");
+    workspace.run_command(&format!("group prepare legs.csv --total 14 {order} --output a.json"));
     workspace.write_file("b.json", &workspace.read_file("a.json"));
     workspace.write_file("altered.json", &workspace.read_file("a.json").replace("\"4\"", "\"9\""));
 
-    let height = &workspace.run_for_json("balance 2")["height"];
     devnet.stop_all().unwrap();
-    let sign_online = format!("group sign --reference {UUID} a.json --legs legs.csv --key a.key");
-    workspace.assert_failure(&format!("{sign_online} --unused-through 0"), 3, "unused only through height 0");
-    let sign = format!("group sign --reference {UUID} --unused-through {height}");
+    let without_time = format!("group sign --reference {UUID} a.json --legs legs.csv --key a.key");
+    workspace.assert_failure(&without_time, 2, "--created-at");
+    workspace.assert_failure(&format!("{without_time} --created-at 2020-01-01T00:00:00Z"), 3, "leg 0 of 2 differs");
     workspace.assert_failure(&format!("{sign} a.json --legs other.csv --key a.key"), 3, "leg 1 of 2 differs");
     workspace.assert_failure(&format!("{sign} altered.json --legs other.csv --key a.key"), 3, "was altered");
     workspace.run_command(&format!("{sign} a.json --legs legs.csv --key a.key"));
@@ -135,6 +151,5 @@ fn senders_check_and_sign_a_group_offline() {
         workspace.run_for_json("group submit a.json b.json"),
         workspace.run_for_json("group submit b.json a.json")
     );
-    workspace.assert_failure(&sign_online, 3, "already has a result");
     workspace.assert_received(3, 6);
 }

@@ -37,7 +37,7 @@ fn joining_validator_is_needed_for_finality_and_clients_verify_from_genesis() {
     let rotate = "membership rotate 4 --validator-key devnet/nodes/4/new.key --output rotation.json --operator-key";
     workspace.assert_failure(&format!("{rotate} devnet/operators/0.key"), 1, "not signed by its operator key");
     workspace.run_command(&format!("{rotate} devnet/operators/4.key"));
-    workspace.run_command(&format!("{SUBMIT} rotation.json"));
+    workspace.run_command(&format!("{SUBMIT} rotation.json --validator-key devnet/nodes/4/new.key"));
     devnet.get_layout().edit_config(joiner, |config| config.key_path = Some("new.key".into())).unwrap();
     devnet.restart_node(joiner).unwrap();
 
@@ -49,7 +49,7 @@ fn joining_validator_is_needed_for_finality_and_clients_verify_from_genesis() {
     let joiner_url = devnet.get_layout().get_api_url(joiner).unwrap();
     workspace.run_command(&format!("transfer --from 1 --to 2 --amount 7 --receipt late.json --node {joiner_url}"));
     let membership = workspace.run_for_json("membership list");
-    assert_eq!([&membership["epoch"], &membership["parameters"]["block_interval_ms"]], [6, 120]);
+    assert_eq!([&membership["epoch"], &membership["parameters"]["block_interval_ms"]], [10, 120]);
 
     let short_proof: serde_json::Value = serde_json::from_str(&workspace.read_file("late.json")).unwrap();
     assert_eq!((short_proof.get("transitions"), short_proof["receipt"].get("from_balance")), (None, None));
@@ -70,7 +70,7 @@ fn joining_validator_is_needed_for_finality_and_clients_verify_from_genesis() {
     for executor in ["flat", "sharded", "paged", "tree"] {
         let report = workspace
             .run_command(&format!("audit devnet/nodes/0/data --executor {executor} --trusted-header {trusted_header}"));
-        assert!(report.contains("over 6 membership changes") && report.contains("3 settled"), "{report}");
+        assert!(report.contains("over 10 membership changes") && report.contains("3 settled"), "{report}");
     }
     workspace.assert_failure("audit devnet/nodes/0/data --to-height 1000000 --wait 0", 1, "the audit FAILED at height");
 }

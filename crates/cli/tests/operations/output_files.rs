@@ -1,12 +1,13 @@
 //! No command destroys a file or hides a failed write, and no exit status denies a payment.
 
 use std::fs::File;
+use std::sync::LazyLock;
 
-use crate::fixture::Workspace;
+use crate::fixture::{Workspace, format_batch_options};
 
 const TRANSFER: &str = "transfer --from 1 --to 2 --amount 5";
-const PAY: &str = "pay batch.csv --batch-id b --total 5";
-const BATCH: &str = "from,to,amount\n1,2,5\n";
+const BATCH: &str = "id,from,to,amount\na,1,2,5\n";
+static PAY: LazyLock<String> = LazyLock::new(|| format!("pay batch.csv --total 5 {}", format_batch_options()));
 
 #[track_caller]
 fn assert_preserved(workspace: &Workspace, command: &str, name: &str) {
@@ -34,7 +35,7 @@ fn output_options_preserve_other_files_and_send_nothing() {
     std::os::unix::fs::symlink("secret.key", workspace.get_path("symbolic-link")).unwrap();
     std::fs::hard_link(workspace.get_path("secret.key"), workspace.get_path("hard-link")).unwrap();
     workspace.write_file("batch.csv", BATCH);
-    workspace.run_command(PAY);
+    workspace.run_command(&PAY);
     let id = workspace.run_for_json(TRANSFER)["id"].take();
     let signer = "--operator-key devnet/operators/0.key --output";
     for command in [
@@ -53,7 +54,7 @@ fn output_options_preserve_other_files_and_send_nothing() {
         for name in ["secret.key", "symbolic-link", "hard-link", "batch.csv", "devnet/genesis.json"] {
             assert_preserved(&workspace, command, name);
         }
-        workspace.assert_failure(&format!("{command} batch.csv.pay-journal"), 2, "cannot reproduce");
+        workspace.assert_failure(&format!("{command} batch.csv.result.csv"), 2, "cannot reproduce");
         workspace.assert_failure(&format!("{command} missing/output"), 2, "does not exist");
     }
     assert_eq!(workspace.run_for_json("balance 2")["balance"], "1000000010");
@@ -65,8 +66,8 @@ fn result_option_preserves_a_key() {
     let _devnet = workspace.start_devnet();
     let expected_key = workspace.run_command("key generate secret.key");
     workspace.write_file("batch.csv", BATCH);
-    workspace.run_command(PAY);
-    workspace.assert_failure(&format!("{PAY} --result secret.key"), 3, "cannot reproduce");
+    workspace.run_command(&PAY);
+    workspace.assert_failure(&format!("{} --result secret.key", *PAY), 2, "cannot reproduce");
     assert_eq!(workspace.run_command("key show secret.key"), expected_key);
 }
 
@@ -108,12 +109,13 @@ fn settled_batch_with_unwritable_results_exits_with_3_and_a_rerun_writes_them() 
     let mut devnet = workspace.start_devnet();
     workspace.write_file("batch.csv", BATCH);
     std::fs::create_dir(workspace.get_path("results")).unwrap();
-    let command = format!("{PAY} --result results/batch.csv");
+    let command = format!("{} --result results/batch.csv", *PAY);
     // The halt keeps the command running until its result directory is removed.
     devnet.kill_nodes(&[2, 3]).unwrap();
+    workspace.write_file("results/batch.csv", "");
     let mut process = workspace.build_command(&command).spawn().unwrap();
-    crate::fixture::wait_until(|| workspace.get_path("batch.csv.pay-journal").exists());
-    std::fs::remove_dir(workspace.get_path("results")).unwrap();
+    crate::fixture::wait_until(|| workspace.read_file("results/batch.csv").contains("unknown"));
+    std::fs::remove_dir_all(workspace.get_path("results")).unwrap();
     devnet.start_all().unwrap();
     assert_eq!(process.wait().unwrap().code(), Some(3));
 

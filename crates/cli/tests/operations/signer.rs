@@ -92,8 +92,11 @@ fn account_and_operator_keys_sign_in_a_token() {
     workspace.run_command(&format!("key generate {account_uri}"));
     workspace.run_command(&format!("account rotate-key 5 --new-key {account_uri}"));
     workspace.run_command(&format!("transfer --from 5 --to 6 --amount 7 --key {account_uri}"));
-    workspace.write_file("batch.csv", "from,to,amount\n5,6,20\n");
-    workspace.run_command(&format!("pay batch.csv --batch-id b --total 20 --key {account_uri}"));
+    workspace.write_file("batch.csv", "id,from,to,amount\na,5,6,20\n");
+    workspace.run_command(&format!(
+        "pay batch.csv --total 20 --key {account_uri} {}",
+        crate::fixture::format_batch_options()
+    ));
     assert_eq!(workspace.run_for_json("balance 6")["balance"], "1000000027");
 
     let operator_uri = move_key_to_token(&workspace, &devnet.get_layout().get_operator_key_path(3), "operator");

@@ -7,10 +7,11 @@ use qledger_client::{Client, ClientOptions, Payment, StateLocation, TransactionO
 use qledger_load::bench::{Bench, BenchOptions, Target};
 use qledger_load::keys::TestKey;
 use qledger_load::trace::TraceRow;
-use qledger_types::{Action, Reference};
+use qledger_types::Action;
 
 use crate::fixture::Workspace;
 use crate::proxy::{Behavior, Proxy};
+use crate::references::get_clock_ms;
 
 #[test]
 fn concurrent_payments_share_requests_and_need_no_request_for_proofs() {
@@ -35,18 +36,19 @@ fn concurrent_payments_share_requests_and_need_no_request_for_proofs() {
 fn receipt_is_proved_by_the_answer_to_its_submission() {
     let workspace = Workspace::create();
     let devnet = workspace.start_devnet();
-    for (reference, behavior) in [(1, Behavior::Honest), (2, Behavior::ChangeNumber(54_321))] {
-        let proxy = Proxy::start(&devnet, behavior);
-        let timeout = Duration::from_secs(if behavior == Behavior::Honest { 60 } else { 8 });
-        let options = ClientOptions { state: StateLocation::Memory, timeout, ..Default::default() };
-        let client = Client::new(devnet.get_genesis().clone(), std::slice::from_ref(&proxy.url), options).unwrap();
-        let payment = Payment::new(1, Reference([reference; 16]), Action::Transfer { to: 2, amount: 54_321 });
+    let [changing, honest] =
+        [Behavior::ChangeNumber(54_321), Behavior::Honest].map(|behavior| Proxy::start(&devnet, behavior));
+    // The client rejects the changed proof, and asks the next node.
+    for urls in [vec![honest.url.clone()], vec![changing.url.clone(), honest.url.clone()]] {
+        let options =
+            ClientOptions { state: StateLocation::Memory, timeout: Duration::from_secs(60), ..Default::default() };
+        let client = Client::new(devnet.get_genesis().clone(), &urls, options).unwrap();
+        let payment = Payment::generate(1, Action::Transfer { to: 2, amount: 54_321 }, get_clock_ms());
         let call = client.send_payment(&payment, Arc::new(TestKey::new(1)));
         let outcome = tokio::runtime::Runtime::new().unwrap().block_on(call);
         let is_correct = matches!(&outcome, TransactionOutcome::Executed(receipt) if receipt.amount.0 == 54_321);
         assert!(is_correct, "{outcome:?}");
-        // The client rejects the changed proof, and proves the receipt by a lookup.
-        let proof_request_count = proxy.count_requests("/transactions/") - proxy.count_requests("/transactions/batch");
-        assert_eq!(proof_request_count, usize::from(behavior != Behavior::Honest));
     }
+    assert_eq!(honest.count_requests("/transactions/"), honest.count_requests("/transactions/batch"));
+    assert_eq!(honest.count_requests("lookup"), 0);
 }

@@ -58,7 +58,7 @@ fn declaration_signed_offline_swaps_only_its_validator_and_only_once() {
 }
 
 #[test]
-fn program_replaces_the_executor_without_a_declaration_and_survives_a_restart() {
+fn reload_replaces_the_executor_without_a_declaration_and_survives_a_restart() {
     let workspace = Workspace::create();
     let mut devnet = workspace.start_devnet();
     let script = format!("#!/bin/sh\necho wrapper started >&2\nexec '{PROGRAM}' executor run \"$1\"\n");
@@ -66,12 +66,19 @@ fn program_replaces_the_executor_without_a_declaration_and_survives_a_restart() 
     std::fs::set_permissions(workspace.get_path("patched"), PermissionsExt::from_mode(0o700)).unwrap();
     let count_starts = || workspace.read_file("devnet/nodes/0/node.log").matches("wrapper started").count();
 
-    let swap = "swap --config devnet/nodes/0/node.toml --program";
-    workspace.assert_failure(&format!("{swap} missing"), 1, "is not a file");
-    workspace.assert_failure(&format!("{swap} patched --program-argument tree"), 1, "Swapped 0 of 1");
+    let reload = "node reload --config devnet/nodes/0/node.toml";
+    let configure_program = |name: &str, argument: &str| {
+        let program = qledger_execution::Program { path: workspace.get_path(name), arguments: vec![argument.into()] };
+        devnet.get_layout().edit_config(0, |config| drop(config.executors.insert("flat".into(), program))).unwrap();
+    };
+    configure_program("missing", "flat");
+    workspace.assert_failure(reload, 1, "cannot start executor");
+    configure_program("patched", "tree");
+    workspace.assert_failure(reload, 1, "implements tree, expected flat");
     wait_until(|| count_starts() > 0);
     let refused_start_count = count_starts();
-    workspace.run_command(&format!("{swap} patched --program-argument flat"));
+    configure_program("patched", "flat");
+    workspace.run_command(reload);
     // The node starts the program once as a probe, and once as its executor.
     wait_until(|| count_starts() >= refused_start_count + 2);
     // No block is finalized without validator 0, which holds 62% of the stake.
@@ -91,7 +98,7 @@ fn operators_commands_work_on_a_new_machine_while_the_majority_is_down() {
     devnet.kill_node(0).unwrap();
     wait_until(|| workspace.run_for_json("status")["halt"]["is_halted"] == true);
     let url = devnet.get_layout().get_api_url(1).unwrap();
-    workspace.assert_failure(&format!("balance 1 --timeout 1 --node {url}"), 1, "above its height");
+    workspace.assert_failure(&format!("balance 1 --timeout 10 --node {url}"), 1, "above its height");
     let swap = "swap --validators 1 --to flat --operator-key devnet/operators/1.key";
     for command in ["membership list", "evidence list", "quorum analyze", swap] {
         let _ = std::fs::remove_dir_all(workspace.get_path("state"));

@@ -10,20 +10,17 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
 use parking_lot::Mutex;
-use qledger_chaos::harness::FIRST_BYZANTINE_SENDER;
+use qledger_chaos::harness::{build_rejected_body, get_unix_time_ms};
 use qledger_execution::Program;
+use qledger_load::keys::sign_bodies;
 use qledger_node::key_file::read_key;
 use qledger_node::{Config, Interceptor};
 use qledger_replica::{Effect, Event, Now, Replica};
-use qledger_types::{
-    Action, Batch, Hash, LaneTip, Message, PublicKey, Reference, SecretKey, Transaction, TransactionBody,
-};
+use qledger_types::{Batch, LaneTip, Message, PublicKey};
 
 const DEFAULT_BATCH_COUNT: usize = 60;
 const TRIPLES_PER_BATCH: usize = 1365;
 const SEND_INTERVAL_MS: u64 = 250;
-/// A body of version 1 with this expiry executes at every height up to it.
-const EXPIRY_HEIGHT: u64 = 1000;
 
 struct FaultyDuplicator {
     signal_directory: PathBuf,
@@ -46,14 +43,6 @@ impl Interceptor for FaultyDuplicator {
     }
 }
 
-/// A validly signed transaction of an account that does not exist, so its receipt is `unknown_sender`.
-fn sign_transaction(chain_id: &Hash, key: &SecretKey) -> Transaction {
-    let action = Action::OpenAccount { key: PublicKey(rand::random()), amount: rand::random() };
-    let from = rand::random_range(FIRST_BYZANTINE_SENDER..1 << 31);
-    let body = TransactionBody::new(from, key.get_public_key(), action, Reference(rand::random()), EXPIRY_HEIGHT);
-    TransactionBody { deadline_ms: rand::random::<u64>().into(), ..body }.sign(chain_id, key)
-}
-
 fn main() -> Result<()> {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
     let [config_path, program_path, signal_directory, placement, batch_count @ ..] = &arguments[..] else {
@@ -64,14 +53,15 @@ fn main() -> Result<()> {
     for name in &genesis.implementations {
         config.executors.entry(name.clone()).or_insert(Program::from_binary(program_path.into(), name));
     }
+    config.guard.get_or_insert(Program::from_guard_binary(program_path.into()));
     let (chain_id, key) =
         (genesis.compute_chain_id(), read_key(config.key_path.as_deref().context("key_path is not set")?)?);
     let lane = genesis.build_membership().find_by_key(&key.get_public_key()).context("the key is not in genesis")?;
-    let sender_keys = [1, 2].map(|byte| SecretKey::from_seed(&[byte; 32]));
     let (mut batches, mut parent, mut previous_pairs) = (Vec::new(), LaneTip::EMPTY, None);
     for _ in 0..batch_count.first().map_or(Ok(DEFAULT_BATCH_COUNT), |count| count.parse())? {
-        let sign_pair = |_| sender_keys.each_ref().map(|key| sign_transaction(&chain_id, key));
-        let pairs: Vec<_> = (0..TRIPLES_PER_BATCH).map(sign_pair).collect();
+        let build_pair = |_| [0, 1].map(|from| build_rejected_body(from, PublicKey::ZERO, get_unix_time_ms()));
+        let bodies = Vec::from_iter((0..TRIPLES_PER_BATCH).flat_map(build_pair));
+        let pairs = sign_bodies(&chain_id, &bodies).as_chunks::<2>().0.to_vec();
         let originals =
             previous_pairs.replace(pairs.clone()).filter(|_| placement == "next-batch").unwrap_or(pairs.clone());
         let rows = pairs.iter().zip(&originals).flat_map(|(pair, original)| [pair[0], pair[1], original[0]]);

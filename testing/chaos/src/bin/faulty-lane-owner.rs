@@ -18,7 +18,7 @@ use qledger_node::key_file::read_key;
 use qledger_node::{Config, Interceptor};
 use qledger_replica::{Effect, Event, Now, Replica};
 use qledger_types::{
-    Action, Batch, Block, Body, ChainTip, ChainVerifier, Hash, LaneCut, LaneTip, Message, Proposal, PublicKey,
+    Action, Batch, Block, Body, ChainTip, ChainVerifier, Hash, LaneCut, LaneTip, Message, OrderId, Proposal, PublicKey,
     Reference, SecretKey, Signable, TransactionBody, ValidatorId,
 };
 
@@ -133,13 +133,15 @@ fn main() -> Result<()> {
     for name in &genesis.implementations {
         config.executors.entry(name.clone()).or_insert(Program::from_binary(program_path.into(), name));
     }
+    config.guard.get_or_insert(Program::from_guard_binary(program_path.into()));
     let (chain_id, key) =
         (genesis.compute_chain_id(), read_key(config.key_path.as_deref().context("key_path is not set")?)?);
     let lane = genesis.build_membership().find_by_key(&key.get_public_key()).context("the key is not in genesis")?;
-    // Well-formed and validly signed, but expired, so every executor skips it.
+    // Well-formed and validly signed, but below the floor, so every executor skips it.
     let sign_transaction = |amount| {
         let action = Action::Transfer { to: 1, amount };
-        TransactionBody::new(0, key.get_public_key(), action, Reference::ZERO, 1).sign(&chain_id, &key)
+        let order = OrderId { from: 0, reference: Reference::ZERO, created_ms: 1 };
+        TransactionBody::from_order(order, key.get_public_key(), action).sign(&chain_id, &key)
     };
     let seal_batch =
         |parent, transaction| Arc::new(Batch::seal(&chain_id, &key, lane, parent, [transaction].into_iter().collect()));

@@ -8,16 +8,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use qledger_client::{Client, ClientOptions, Group, Leg, Payment, PreparedGroup, TransactionOutcome};
+use qledger_client::{Client, ClientOptions, Group, Leg, Payment, TransactionOutcome};
 use qledger_node::key_file::read_key;
 use qledger_types::{Action, SigningKey, TransactionBody};
 
-async fn run_call(client: &Client, call: &str, mut payment: Payment) -> Result<Vec<TransactionOutcome>> {
+async fn run_call(client: &Client, call: &str, payment: Payment) -> Result<Vec<TransactionOutcome>> {
     let key: Arc<dyn SigningKey> = Arc::new(read_key("sender.key".as_ref())?);
     let (from, reference, get_key) = (payment.id.from, payment.id.reference, |_| key.clone());
     let sign_body = |body: TransactionBody| body.try_sign(&client.get_chain_id(), key.as_ref());
     let legs = vec![Leg { from, to: 1, amount: 2 }, Leg { from, to: 2, amount: 3 }];
-    let group = Group { reference, legs, deadline_ms: 0, unused_through: None, created_at_ms: payment.created_at_ms };
+    let group = Group::new(reference, legs, payment.created_at_ms);
     let release_hold = async |action| {
         let transaction = client.sign_transaction(from, key.as_ref(), action).await?;
         anyhow::Ok(vec![client.submit_transaction(&transaction).await])
@@ -29,21 +29,12 @@ async fn run_call(client: &Client, call: &str, mut payment: Payment) -> Result<V
         "cancel_payment" => vec![client.cancel_payment(&payment, key.clone()).await],
         "cancel_payments" => client.cancel_payments(&[payment.to_cancel()], &get_key).await,
         "send_group" => client.send_group(&group, &get_key).await?,
-        "prepare_group" => match client.prepare_group(&group, |_| key.get_public_key()).await? {
-            PreparedGroup::Decided(outcomes) => outcomes,
-            PreparedGroup::Unsigned(bodies) => {
-                client.submit_transactions(&bodies.into_iter().map(sign_body).collect::<Result<Vec<_>, _>>()?).await
-            }
-        },
-        "submit_transaction" | "submit_sole_signings" => {
-            client.get_signing_height().await?;
-            client.resolve_creation_times(std::slice::from_mut(&mut payment)).await?;
-            let transaction = sign_body(client.build_body(&payment, key.get_public_key())?)?;
-            if call == "submit_transaction" {
-                vec![client.submit_transaction(&transaction).await]
-            } else {
-                client.submit_sole_signings(&[transaction]).await
-            }
+        "prepare_group" => {
+            let bodies = client.prepare_group(&group, |_| key.get_public_key()).await?;
+            client.submit_transactions(&bodies.into_iter().map(sign_body).collect::<Result<Vec<_>, _>>()?).await
+        }
+        "submit_transaction" => {
+            vec![client.submit_transaction(&client.sign_payment(&payment, key.as_ref()).await?).await]
         }
         "post" => release_hold(Action::Post { hold_reference: reference, amount: 5 }).await?,
         "void" => release_hold(Action::Void { hold_reference: reference }).await?,

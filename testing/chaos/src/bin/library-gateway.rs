@@ -10,14 +10,15 @@ use futures_util::StreamExt;
 use futures_util::future::try_join_all;
 use qledger_client::{Client, ClientOptions, Payment};
 use qledger_node::key_file::read_key;
-use qledger_types::{Action, Reference, SigningKey};
+use qledger_types::{Action, SigningKey};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(15);
 const STREAM_DURATION: Duration = Duration::from_secs(40);
 const CALLS_PER_ROUND: usize = 400;
 
 fn create_payment(sender: u32) -> Payment {
-    Payment::new(sender, Reference(rand::random()), Action::Transfer { to: 2, amount: 1 })
+    let created_ms = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
+    Payment::generate(sender, Action::Transfer { to: 2, amount: 1 }, created_ms)
 }
 
 /// One task selects between the stream of member 1 and its next order. Returns whether a payment hung.
@@ -28,8 +29,7 @@ async fn pay_beside_stream(client: &Client, sender: u32, key: Arc<dyn SigningKey
         tokio::select! {
             block = blocks.next() => drop(block.context("the stream ended")??),
             () = tokio::time::sleep(Duration::from_millis(rand::random_range(0..=100))) => {
-                let created_at_ms = Some(SystemTime::now().duration_since(UNIX_EPOCH)?.as_millis().try_into()?);
-                let payment = Payment { created_at_ms, ..create_payment(sender) };
+                let payment = create_payment(sender);
                 if tokio::time::timeout(2 * CALL_TIMEOUT, client.send_payment(&payment, key.clone())).await.is_err() {
                     return Ok(true);
                 }
@@ -39,7 +39,7 @@ async fn pay_beside_stream(client: &Client, sender: u32, key: Arc<dyn SigningKey
     Ok(false)
 }
 
-/// Each payment needs a lookup, because it has no creation time. Returns the number of those that did not settle.
+/// Returns the number of those that did not settle.
 async fn pay_concurrently(client: &Client, sender: u32, key: Arc<dyn SigningKey>) -> Result<usize> {
     let mut outcomes = Vec::new();
     for _ in 0..3 {

@@ -45,6 +45,7 @@ fn main() -> Result<()> {
     for name in &config.load_genesis()?.implementations {
         config.executors.entry(name.clone()).or_insert(Program::from_binary(program_path.into(), name));
     }
+    config.guard.get_or_insert(Program::from_guard_binary(program_path.into()));
     let height_offset = if mode == "claim-and-stall" { 1000 } else { 0 };
     qledger_node::run_with(config, Arc::new(LyingPeer { height_offset, is_stalling: mode != "correct" }))
 }

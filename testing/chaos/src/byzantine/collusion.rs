@@ -79,6 +79,11 @@ impl Colluder {
 }
 
 impl Interceptor for Colluder {
+    /// The block guard refuses an attestation by `executed_implementation` for another implementation.
+    fn requires_vote_approval(&self) -> bool {
+        false
+    }
+
     fn rewrite_initial_effects(&self, effects: Vec<Effect>) -> Vec<Effect> {
         self.rewrite_effects(effects)
     }

@@ -1,7 +1,7 @@
 //! Proposes two blocks for one slot, and votes for each towards the validators that received it.
 //!
 //! The attackers coordinate through the chain alone: after a transfer of [`SIGNAL_AMOUNT`] is finalized, they attack
-//! round 0 of the first height that one of them proposes.
+//! round 0 of the first height at which one of them proposes a block.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
@@ -244,6 +244,11 @@ impl Attacker {
     fn follow_commit(&mut self, finalized: &FinalizedBlock, tip: &Arc<ChainTip>, effects: &mut Vec<Effect>) {
         self.finalized_height = tip.height;
         let is_proposer_byzantine = self.plan.byzantine.contains(&select_proposer(&tip.registry, tip.height + 1, 0));
+        // The proposer may decline round 0, and the next Byzantine proposer then attacks instead.
+        let was_proposed = self.second_proposal.is_some()
+            || finalized.block.header.round == 0
+            || [false, true].iter().any(|side| self.honest_prevotes.contains_key(&(tip.height, *side)));
+        self.parent.take_if(|parent| parent.height + 1 == tip.height && !was_proposed);
         let Some(attacked_height) = self.get_attacked_height() else {
             self.is_signalled |= finalized.outputs.get_receipts().iter().any(|receipt| receipt.amount == SIGNAL_AMOUNT);
             self.parent = (self.is_signalled && is_proposer_byzantine).then(|| Arc::clone(tip));

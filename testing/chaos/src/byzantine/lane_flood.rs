@@ -4,18 +4,17 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use qledger_load::keys::{TestKey, derive_public_key};
 use qledger_node::Interceptor;
 use qledger_replica::{Effect, Event, Now, Replica};
-use qledger_types::{
-    Action, Batch, Height, LaneTip, MAX_BATCH_TRANSACTIONS, Message, PaymentId, Records, Reference, Transaction,
-    TransactionBody, sign_bulk,
-};
+use qledger_types::{Batch, LaneTip, MAX_BATCH_TRANSACTIONS, Message, Records, Transaction, sign_bulk};
 
 use super::Identity;
+use crate::harness::{build_rejected_body, get_unix_time_ms};
 
 /// With one full batch and one forward in each interval, each is about 80,000 transactions per second.
 const SEND_INTERVAL_MS: u64 = 50;
-const LIFETIME: u16 = 1000;
+const SENDER: u32 = 0;
 
 pub(super) struct LaneFlooder {
     identity: Identity,
@@ -31,16 +30,14 @@ impl LaneFlooder {
         Self { identity, signal_path, sends_forwards, state: Mutex::new((LaneTip::EMPTY, 0)) }
     }
 
-    /// A bulk of an account that does not exist. Each transaction still takes an entry of the replay window.
-    fn sign_transactions(&self, height: Height) -> Records<Transaction> {
-        let Identity { chain_id, key, .. } = &self.identity;
-        let build_body = |_| {
-            let id = PaymentId { from: 1 << 30, reference: Reference(rand::random()) };
-            let action = Action::Transfer { to: 1, amount: 1 };
-            TransactionBody::new_unique(id, key.get_public_key(), action, height, LIFETIME)
-        };
-        let bodies = Vec::from_iter((0..MAX_BATCH_TRANSACTIONS).map(build_body));
-        sign_bulk(chain_id, key, &bodies).expect("a secret key signs").into_iter().collect()
+    /// A bulk whose transactions are rejected. Each still takes an entry of the window.
+    fn sign_transactions(&self) -> Records<Transaction> {
+        let (key, created_ms) = (derive_public_key(SENDER), get_unix_time_ms());
+        let bodies = Vec::from_iter((0..MAX_BATCH_TRANSACTIONS).map(|_| build_rejected_body(SENDER, key, created_ms)));
+        sign_bulk(&self.identity.chain_id, &TestKey::new(SENDER), &bodies)
+            .expect("a test key signs")
+            .into_iter()
+            .collect()
     }
 }
 
@@ -52,13 +49,12 @@ impl Interceptor for LaneFlooder {
         let (tip, next_send_ms) = &mut *self.state.lock();
         if now.monotonic_ms >= *next_send_ms && self.signal_path.exists() {
             *next_send_ms = now.monotonic_ms + SEND_INTERVAL_MS;
-            let (Identity { chain_id, validator, key, .. }, height) =
-                (&self.identity, replica.get_status(now).finalized_height);
-            let batch = Batch::seal(chain_id, key, *validator, *tip, self.sign_transactions(height));
+            let Identity { chain_id, validator, key, .. } = &self.identity;
+            let batch = Batch::seal(chain_id, key, *validator, *tip, self.sign_transactions());
             *tip = LaneTip { sequence: tip.sequence + 1, hash: batch.compute_hash() };
             effects.push(Effect::Broadcast(Message::Batch(Arc::new(batch))));
             if self.sends_forwards {
-                effects.push(Effect::Broadcast(Message::Forward(self.sign_transactions(height))));
+                effects.push(Effect::Broadcast(Message::Forward(self.sign_transactions())));
             }
         }
         effects

@@ -4,6 +4,7 @@ mod collector;
 mod collusion;
 mod conflicting_requests;
 mod equivocation;
+mod faulty_verifier;
 mod flood;
 mod isolated_witness;
 mod lane_flood;
@@ -23,6 +24,7 @@ pub use collector::CERTIFICATE_FORGED_MESSAGE;
 pub use collusion::Collusion;
 pub use conflicting_requests::{CONFLICT_REFUSED_MESSAGE, CONFLICT_SIGNED_MESSAGE, PRECOMMIT_WITHHELD_MESSAGE};
 pub use equivocation::{Equivocation, EquivocationRecord, SIGNAL_AMOUNT, Timing, read_records};
+pub use faulty_verifier::FaultyVerifier;
 pub use isolated_witness::SECOND_PROPOSAL_MESSAGE;
 pub use power_loss::{LOCK_MESSAGE, POWER_LOST_MESSAGE, PowerLoss, PowerLossTrigger};
 use qledger_node::key_file::read_key;
@@ -33,7 +35,7 @@ pub use split_brain::{PRECOMMITS_DENIED_MESSAGE, SplitBrain};
 pub use sync_lie::{SYNC_LIE_MESSAGE, SyncLie};
 pub use withholding::{WITHHELD_BATCH_MESSAGE, WITHHELD_RELAY_MESSAGE, Withholding};
 
-use crate::harness::build_unpatched_program;
+use crate::harness::{build_unpatched_program, find_binary};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -45,6 +47,7 @@ pub enum Behavior {
     },
     CorruptCollector,
     Equivocation(Equivocation),
+    FaultyVerifier(FaultyVerifier),
     /// Floods its peers while the file at `signal_path` exists.
     Flood {
         signal_path: PathBuf,
@@ -103,6 +106,7 @@ pub fn run_node(config_path: &Path, behavior: Behavior) -> Result<()> {
         let program = build_unpatched_program(&name)?;
         config.executors.entry(name).or_insert(program);
     }
+    config.guard.get_or_insert(qledger_execution::Program::from_guard_binary(find_binary("qledger")?));
     let node_directory = config_path.parent().context("the configuration has no directory")?;
     let interceptor: Arc<dyn Interceptor> = match behavior {
         Behavior::Collusion(plan) => Arc::new(collusion::Colluder::new(plan, Identity::load(&config)?)?),
@@ -112,6 +116,7 @@ pub fn run_node(config_path: &Path, behavior: Behavior) -> Result<()> {
         }
         Behavior::Withholding(withholding) => Arc::new(withholding),
         Behavior::UncheckedIntake { directory } => Arc::new(unchecked_intake::UncheckedIntake { directory }),
+        Behavior::FaultyVerifier(verifier) => Arc::new(verifier),
         Behavior::CorruptCollector => Arc::new(collector::CorruptCollector),
         Behavior::SplitBrain(split_brain) => Arc::new(split_brain),
         Behavior::IsolatedWitness { offender_config_path, signal_path } => {

@@ -36,7 +36,8 @@ fn check_status(outcome: TransactionOutcome, expected_status: &str) -> Result<Re
 impl Ledger {
     /// Repeats the payment under one reference until it has a result.
     pub async fn execute_action(&self, sender: &Account, action: Action, expected_status: &str) -> Result<ReceiptView> {
-        let payment = Payment::new(sender.id, Reference(rand::random()), action);
+        let created_at_ms = Some(self.0.select_creation_time().await?);
+        let payment = Payment { created_at_ms, ..Payment::new(sender.id, Reference(rand::random()), action) };
         loop {
             let outcome = self.0.send_payment(&payment, Arc::clone(&sender.key)).await;
             if !is_unknown(&outcome) {
@@ -59,13 +60,13 @@ impl Ledger {
 
     /// Each leg is `(sender, to, amount, expected status)`.
     pub async fn execute_group(&self, legs: &[(&Account, AccountId, u64, &str)]) -> Result<()> {
-        let group = Group {
-            reference: Reference(rand::random()),
-            legs: legs.iter().map(|&(sender, to, amount, _)| Leg { from: sender.id, to, amount }).collect(),
-            deadline_ms: 0,
-            unused_through: None,
-            created_at_ms: None,
-        };
+        self.execute_legs(legs, false).await
+    }
+
+    pub async fn execute_legs(&self, legs: &[(&Account, AccountId, u64, &str)], is_net: bool) -> Result<()> {
+        let transfers = legs.iter().map(|&(sender, to, amount, _)| Leg { from: sender.id, to, amount }).collect();
+        let group = Group::new(Reference(rand::random()), transfers, Some(self.0.select_creation_time().await?));
+        let group = Group { is_net, ..group };
         let get_key = |id| Arc::clone(&legs.iter().find(|leg| leg.0.id == id).expect("id is a leg's sender").0.key);
         loop {
             let outcomes = self.0.send_group(&group, &get_key).await?;

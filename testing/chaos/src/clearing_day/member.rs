@@ -1,13 +1,14 @@
-//! One member's transactions. Each expected status is that of V14 or V17.
+//! One member's transactions. Each expected status is that of V17, V58 or V60.
 
 use anyhow::Result;
+use qledger_client::build_return;
 use qledger_types::Action::{self, *};
-use qledger_types::{MemberId, Reference};
+use qledger_types::{MemberId, MessageHash, Reference};
 use tokio::try_join;
 
 use super::ledger::{Account, Ledger, SETTLED};
 
-pub const ACCOUNT_QUOTA: u32 = 2;
+pub const ACCOUNT_QUOTA: u32 = 3;
 pub const HOLD_QUOTA: u32 = 4;
 const FUNDING_AMOUNT: u64 = 1_000_000;
 
@@ -38,14 +39,15 @@ impl Member {
         ledger.execute_action(&self.customer, join, "has_member").await.map(drop)
     }
 
-    /// Returns the opened accounts. The second stays empty.
-    pub async fn fund_and_open_accounts(&self, ledger: &Ledger, issuer: &Account) -> Result<[Account; 2]> {
+    /// Returns the opened accounts. The second stays empty, and the third holds asset 1.
+    pub async fn fund_and_open_accounts(&self, ledger: &Ledger, issuer: &Account) -> Result<[Account; 3]> {
         let Self { id: member, authority, customer } = self;
         let fund = Fund { to: authority.id, amount: FUNDING_AMOUNT * u64::from(*member) };
-        let build_opening = |key| OpenMemberAccount { member: *member, key };
-        let (active, empty, ..) = try_join!(
+        let build_opening = |key| OpenMemberAccount { member: *member, asset: 0, key };
+        let (active, empty, foreign, ..) = try_join!(
             ledger.assign_key(authority, build_opening),
             ledger.assign_key(authority, build_opening),
+            ledger.assign_key(authority, |key| OpenMemberAccount { member: *member, asset: 1, key }),
             ledger.settle_action(issuer, fund),
             ledger.execute_action(authority, fund, "not_authorized"),
         )?;
@@ -56,7 +58,7 @@ impl Member {
             ledger.execute_action(&empty, build_transfer(authority, 1), "insufficient_funds"),
             ledger.settle_action(authority, build_transfer(&active, 70_000)),
         )?;
-        Ok([active, empty])
+        Ok([active, empty, foreign])
     }
 
     /// Freezes an account whose key is lost, replaces the key, and uses the account again.
@@ -84,7 +86,8 @@ impl Member {
     /// Posts one hold in full and one in part, voids one, lets one expire and returns one that stays open.
     pub async fn use_holds(&self, ledger: &Ledger, other: &Member, hold_duration_ms: u64) -> Result<Reference> {
         let authority = &self.authority;
-        let build_hold = |amount, expires_ms| Hold { to: other.customer.id, amount, expires_ms };
+        let build_hold =
+            |amount, expires_ms| Hold { to: other.customer.id, amount, expires_ms, message_hash: MessageHash::ZERO };
         let create_hold = async |amount, expires_ms| {
             anyhow::Ok(ledger.settle_action(authority, build_hold(amount, expires_ms)).await?.reference)
         };
@@ -117,11 +120,30 @@ impl Member {
             .await
     }
 
+    /// Pays on credit in asset 1, gets a part returned, and offsets amounts that neither account has.
+    pub async fn use_credit(&self, ledger: &Ledger, issuer: &Account, [own, other]: [&Account; 2]) -> Result<()> {
+        ledger.settle_action(issuer, SetCredit { to: own.id, limit: 1000, expires_ms: 0 }).await?;
+        let message_hash = MessageHash::from_message(&rand::random(), b"invoice");
+        let payment = ledger.settle_action(own, Action::build_transfer(other.id, 600, message_hash, None)).await?;
+        let offsetting = [(own, other.id, FUNDING_AMOUNT, SETTLED), (other, own.id, FUNDING_AMOUNT, SETTLED)];
+        let unbalanced = [(own, other.id, FUNDING_AMOUNT, "insufficient_funds"), (other, own.id, 1, "group_failed")];
+        try_join!(
+            ledger.settle_action(other, build_return(&payment, 100, MessageHash::ZERO)?),
+            ledger.execute_legs(&offsetting, true),
+            ledger.execute_legs(&unbalanced, true),
+            ledger.execute_action(own, build_transfer(&self.authority, 1), "asset_mismatch"),
+        )
+        .map(drop)
+    }
+
     /// Changes balances and holds, so that the current state is a wrong answer for the cut-off.
     pub async fn start_next_day(&self, ledger: &Ledger, other: &Member, hold_reference: Reference) -> Result<()> {
         try_join!(
             ledger.settle_action(&self.authority, Post { hold_reference, amount: 10 }),
-            ledger.settle_action(&self.authority, Hold { to: other.authority.id, amount: 77, expires_ms: 0 }),
+            ledger.settle_action(
+                &self.authority,
+                Hold { to: other.authority.id, amount: 77, expires_ms: 0, message_hash: MessageHash::ZERO }
+            ),
         )
         .map(drop)
     }

@@ -1,9 +1,8 @@
-//! `clearing-day`: members use every function of rule version 2, through crashes, a halt and a swap.
+//! `clearing-day`: members use every function of the ledger, after an upgrade and through crashes, a halt and a swap.
 
 mod ledger;
 mod member;
 
-use std::process::Command;
 use std::sync::Arc;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
@@ -20,7 +19,7 @@ use serde_json::Value;
 
 use self::ledger::{Account, Ledger, SETTLED};
 use self::member::{ACCOUNT_QUOTA, HOLD_QUOTA, Member};
-use crate::harness::find_binary;
+use crate::harness::{find_binary, run_operator_command};
 use crate::options::Options;
 use crate::random_faults::{Fault, FaultKind, Injector, RecordedScenario};
 use crate::recorder::Recorder;
@@ -48,15 +47,6 @@ fn install_bug(devnet: &Devnet) -> Result<()> {
             .get_layout()
             .edit_config(node_index, |config| drop(config.executors.insert("flat".into(), program.clone())))
     })
-}
-
-fn run_operator_command(injector: &Injector, arguments: &str) -> Result<()> {
-    let directory = injector.devnet.get_layout().get_directory();
-    let mut command = Command::new(find_binary("qledger")?);
-    command.args(arguments.split(' ')).arg("--devnet").arg(directory).env("XDG_STATE_HOME", directory);
-    let output = command.output()?;
-    ensure!(output.status.success(), "`qledger {arguments}` failed: {}", String::from_utf8_lossy(&output.stderr));
-    Ok(())
 }
 
 /// Runs `tasks` concurrently with each other and with `cause_fault`.
@@ -101,17 +91,20 @@ fn swap_after_halt(injector: &mut Injector, ledger: &Ledger) -> Result<()> {
         sleep(POLL_INTERVAL);
     }
     injector.timeline.log(format!("  halted at height {}; the operators of flat swap", injector.recorder.get_height()));
-    run_operator_command(injector, "swap --from flat")?;
+    run_operator_command(injector.devnet.get_layout(), "swap --from flat")?;
     injector.wait_for_recovery()
 }
 
-fn register_members(injector: &Injector, members: &[Member], issuer: &Account) -> Result<()> {
-    injector.timeline.log(format!("the operators register {} members and the issuer", members.len()));
-    run_operator_command(injector, &format!("membership propose rules --hold-quota {HOLD_QUOTA}"))?;
-    run_operator_command(injector, &format!("membership propose issuer {}", issuer.id))?;
+fn register_members(injector: &Injector, members: &[Member], issuers: &[Account]) -> Result<()> {
+    injector.timeline.log(format!("the operators register {} members and two assets", members.len()));
+    run_operator_command(injector.devnet.get_layout(), &format!("membership propose rules --hold-quota {HOLD_QUOTA}"))?;
+    for (code, Account { id, .. }) in ["EUR", "USD"].into_iter().zip(issuers) {
+        let command = format!("membership propose asset {code} --scale 2 --issuer {id}");
+        run_operator_command(injector.devnet.get_layout(), &command)?;
+    }
     members.iter().try_for_each(|Member { id, authority, .. }| {
         let options = format!("--account {} --account-quota {ACCOUNT_QUOTA}", authority.id);
-        run_operator_command(injector, &format!("membership propose member bank-{id} {options}"))
+        run_operator_command(injector.devnet.get_layout(), &format!("membership propose member bank-{id} {options}"))
     })
 }
 
@@ -130,6 +123,7 @@ async fn read_cut_off(recorder: &Recorder, members: &[Member], times_ms: [u64; 2
             format!("/v1/members/{id}/holds?height={closing}"),
             format!("/v1/members/{id}/statement?after_height={opening}&height={closing}"),
             "/v1/supply".into(),
+            "/v1/assets".into(),
         ] {
             recorder.read_body(id.into(), &target).await?;
         }
@@ -142,22 +136,22 @@ fn fetch_block_time(injector: &Injector, ledger: &Ledger) -> Result<u64> {
     Ok(injector.runtime.block_on(ledger.0.get_latest_header())?.time_ms)
 }
 
-/// Returns the issuer and the members.
+/// Returns the issuers and the members.
 fn open_day(
     injector: &mut Injector,
     ledger: &Ledger,
     sponsor: &Account,
     member_count: MemberId,
-) -> Result<(Account, Vec<Member>)> {
+) -> Result<(Vec<Account>, Vec<Member>)> {
     injector.wait_for_recovery()?;
-    run_operator_command(injector, "upgrade")?;
-    let tasks = [ledger.assign_key(sponsor, |key| Action::OpenAccount { key, amount: 1_000_000 })];
-    let issuer = run_phase(injector, "the issuer's account", skip_fault, tasks)?.remove(0);
-    let tasks = (1..=member_count).map(|id| Member::create(ledger, &issuer, id));
+    run_operator_command(injector.devnet.get_layout(), "upgrade")?;
+    let tasks = [(); 2].map(|()| ledger.assign_key(sponsor, |key| Action::OpenAccount { key, amount: 1_000_000 }));
+    let issuers = run_phase(injector, "the issuers' accounts", skip_fault, tasks)?;
+    let tasks = (1..=member_count).map(|id| Member::create(ledger, &issuers[0], id));
     let members = run_phase(injector, "the members' accounts", skip_fault, tasks)?;
-    register_members(injector, &members, &issuer)?;
-    run_phase(injector, "joins", skip_fault, members.iter().map(|member| member.join_accounts(ledger, &issuer)))?;
-    Ok((issuer, members))
+    register_members(injector, &members, &issuers)?;
+    run_phase(injector, "joins", skip_fault, members.iter().map(|member| member.join_accounts(ledger, &issuers[0])))?;
+    Ok((issuers, members))
 }
 
 fn run_day(injector: &mut Injector, options: &Options) -> Result<()> {
@@ -165,7 +159,8 @@ fn run_day(injector: &mut Injector, options: &Options) -> Result<()> {
     let client_options = ClientOptions { state: StateLocation::Memory, ..ClientOptions::default() };
     let ledger = &Ledger(Client::new(injector.devnet.get_genesis().clone(), &urls, client_options)?);
     let sponsor = Account { id: options.accounts - 1, key: Arc::new(TestKey::new(options.accounts - 1)) };
-    let (issuer, members) = &open_day(injector, ledger, &sponsor, if options.short { 4 } else { 60 })?;
+    let (issuers, members) = &open_day(injector, ledger, &sponsor, if options.short { 4 } else { 60 })?;
+    let (issuer, foreign_issuer) = (&issuers[0], &issuers[1]);
     let opening_time_ms = fetch_block_time(injector, ledger)?;
     let pairs = Vec::from_iter(members.iter().zip(members.iter().cycle().skip(1)));
 
@@ -178,8 +173,10 @@ fn run_day(injector: &mut Injector, options: &Options) -> Result<()> {
     )?;
 
     recorder.log_event("trigger_bug", 0)?;
-    let tasks =
-        pairs.iter().zip(&opened).map(|((member, other), [account, _])| member.recover_account(ledger, account, other));
+    let tasks = pairs
+        .iter()
+        .zip(&opened)
+        .map(|((member, other), [account, ..])| member.recover_account(ledger, account, other));
     let trigger = ledger.settle_action(issuer, Action::OpenAccount { key: issuer.key.get_public_key(), amount: 1 });
     let tasks = [async { tokio::try_join!(trigger, try_join_all(tasks)) }];
     run_phase(
@@ -195,14 +192,31 @@ fn run_day(injector: &mut Injector, options: &Options) -> Result<()> {
         run_phase(injector, "holds", |injector| crash_nodes(injector, FaultKind::KillAll, urls.len()), tasks)?;
 
     let tasks = pairs.iter().map(|(member, other)| member.exchange_payments(ledger, other));
-    run_phase(injector, "bilateral groups", |injector| crash_nodes(injector, FaultKind::KillSeveral, 3), tasks)?;
+    let foreign_accounts = opened.iter().map(|[.., foreign]| foreign);
+    let credit_tasks = (members.iter().zip(foreign_accounts.clone().zip(foreign_accounts.clone().cycle().skip(1))))
+        .map(|(member, (own, other))| member.use_credit(ledger, foreign_issuer, [own, other]));
+    let tasks = [async { tokio::try_join!(try_join_all(tasks), try_join_all(credit_tasks)) }];
+    run_phase(
+        injector,
+        "bilateral groups, credit and returns",
+        |injector| crash_nodes(injector, FaultKind::KillSeveral, 3),
+        tasks,
+    )?;
     let legs = pairs
         .iter()
         .map(|(member, other)| (&member.authority, other.authority.id, 100 * u64::from(member.id), SETTLED));
     run_phase(injector, "one group of all members", skip_fault, [ledger.execute_group(&Vec::from_iter(legs))])?;
 
     let tasks = members.iter().map(|member| member.defund_account(ledger, issuer));
-    run_phase(injector, "defunding", |injector| crash_nodes(injector, FaultKind::KillAll, urls.len()), tasks)?;
+    let lower_limit = |account: &Account| Action::SetCredit { to: account.id, limit: 300, expires_ms: 0 };
+    let credit_tasks = foreign_accounts.map(|account| ledger.settle_action(foreign_issuer, lower_limit(account)));
+    let tasks = [async { tokio::try_join!(try_join_all(tasks), try_join_all(credit_tasks)) }];
+    run_phase(
+        injector,
+        "defunding and lower credit limits",
+        |injector| crash_nodes(injector, FaultKind::KillAll, urls.len()),
+        tasks,
+    )?;
     let closing_time_ms = fetch_block_time(injector, ledger)?;
 
     let tasks = pairs.iter().zip(open_holds).map(|((member, other), hold)| member.start_next_day(ledger, other, hold));

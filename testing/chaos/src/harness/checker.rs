@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::path::Path;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use futures_util::{StreamExt, stream};
@@ -15,17 +16,20 @@ use qledger_replica::NodeState;
 use qledger_schema::{AccountView, BlockView, ErrorCode, Outcome};
 use qledger_types::{
     AccountId, Block, ChainTip, ChainVerifier, ExecutionResult, Genesis, Hash, Height, Operation, Outputs, Receipt,
-    Transaction, ValidatorId,
+    Transaction, ValidatorId, WindowKey,
 };
 use serde::Serialize;
 use tokio::runtime::Runtime;
 
-use super::{History, Promise, decode_reference};
+use super::{BYZANTINE_REFERENCE_PREFIX, History, Promise, decode_reference};
 
 const MAX_CONCURRENT_REQUESTS: usize = 16;
 /// Every node's block is compared. Certificates and receipts are checked for this many per height, in rotation.
 const SAMPLED_NODE_COUNT: usize = 8;
 const REPLAY_THREAD_COUNT: usize = 2;
+/// How long a node may refuse one read because it is behind, as it does while it fetches a block's transactions.
+const PENDING_READ_TIMEOUT: Duration = Duration::from_secs(120);
+const PENDING_READ_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(Debug, Clone, Default, Serialize)]
 pub struct Summary {
@@ -63,15 +67,32 @@ pub(super) struct Checker<'a> {
     reads_by_height: BTreeMap<Height, Vec<(usize, AccountView)>>,
     /// The balance and entry count, at `tip`, of each account that was read.
     read_accounts: HashMap<AccountId, (u64, u64)>,
+    /// The keys that the replay has sealed.
+    sealed_range: Option<std::ops::Range<WindowKey>>,
     summary: Summary,
 }
-
-/// No network has an account with this id or a higher one.
-pub const FIRST_BYZANTINE_SENDER: u32 = 1 << 30;
 
 /// The release of a hold has none. The replay checks its receipt.
 fn has_transaction(receipt: &Receipt) -> bool {
     receipt.get_kind() != Some(qledger_types::TransactionKind::Release)
+}
+
+/// Repeats `fetch` while the node is behind, or its read barrier is late. Returns that error after
+/// [`PENDING_READ_TIMEOUT`].
+pub(super) async fn retry_pending_read<T>(
+    client: &RawClient,
+    fetch: &impl AsyncFn(&RawClient) -> Result<T, ClientError>,
+) -> Result<T, ClientError> {
+    let deadline = Instant::now() + PENDING_READ_TIMEOUT;
+    let is_pending = |code| matches!(code, ErrorCode::HeightNotReached | ErrorCode::Partitioned | ErrorCode::Syncing);
+    loop {
+        match fetch(client).await {
+            Err(error) if error.get_code().is_some_and(is_pending) && Instant::now() < deadline => {
+                tokio::time::sleep(PENDING_READ_INTERVAL).await;
+            }
+            answer => return answer,
+        }
+    }
 }
 
 impl Summary {
@@ -115,6 +136,7 @@ impl<'a> Checker<'a> {
             outcomes,
             reads_by_height,
             read_accounts: locked.account_reads.iter().map(|(_, view)| (view.id, (INITIAL_BALANCE, 0))).collect(),
+            sealed_range: None,
             summary: Summary {
                 sent: locked.sent_count,
                 unresolved: locked.unresolved_count,
@@ -172,7 +194,8 @@ impl<'a> Checker<'a> {
         sources: &[Source],
         fetch: impl AsyncFn(&RawClient) -> Result<T, ClientError>,
     ) -> Result<Vec<(usize, T)>> {
-        let requests = sources.iter().map(async |source| (source.node_index, fetch(&source.client).await));
+        let requests =
+            sources.iter().map(async |source| (source.node_index, retry_pending_read(&source.client, &fetch).await));
         let mut answers = Vec::new();
         for (node_index, answer) in self.run_requests(requests) {
             match answer {
@@ -223,7 +246,8 @@ impl<'a> Checker<'a> {
         }
 
         let transactions = self.fetch_transactions(&sources, height)?;
-        let settings = self.tip.registry.membership.build_block_settings();
+        let records_restart = next_tip.registry.membership.get_restart_height() == height;
+        let settings = self.tip.build_block_settings(next_tip.time_ms, records_restart);
         let (result, outputs) =
             self.replay.execute_block(height, next_tip.time_ms, settings.as_ref(), &[&transactions], true)?;
         self.replay.commit_block()?;
@@ -296,9 +320,12 @@ impl<'a> Checker<'a> {
     fn check_outputs(&mut self, outputs: &Outputs) {
         let mut history = self.history.lock();
         for (index, receipt) in (0..).zip(outputs.get_receipts()).filter(|(_, receipt)| has_transaction(receipt)) {
-            if let Err((promise, detail)) = self.check_receipt(&history, index, receipt) {
+            if let Err((promise, detail)) = self.check_receipt(&mut history, index, receipt) {
                 history.add_violation(promise, format!("receipt {index} of height {}: {detail}", self.tip.height));
             }
+        }
+        if let Some(seal) = outputs.get_seal() {
+            self.sealed_range.get_or_insert(seal.start..seal.end).end = seal.end;
         }
         for change in outputs.get_changes() {
             if let Some(counters) = self.read_accounts.get_mut(&change.id.get()) {
@@ -307,28 +334,31 @@ impl<'a> Checker<'a> {
         }
     }
 
-    fn check_receipt(&mut self, history: &History, index: u32, receipt: &Receipt) -> Result<(), (Promise, String)> {
-        let has_absent_sender =
-            receipt.from.get() >= FIRST_BYZANTINE_SENDER && receipt.status == qledger_types::STATUS_UNKNOWN_SENDER;
-        if history.has_byzantine_transactions && has_absent_sender {
+    fn check_receipt(&mut self, history: &mut History, index: u32, receipt: &Receipt) -> Result<(), (Promise, String)> {
+        let is_byzantine = receipt.reference.0.starts_with(BYZANTINE_REFERENCE_PREFIX) && !receipt.is_settled();
+        if history.has_byzantine_transactions && is_byzantine {
             return Ok(());
         }
-        // A duplicate has the reference of another transaction.
-        let find_duplicate = || {
-            let is_match = |sent: &Transaction| {
-                sent.body.reference == receipt.reference && sent.body.compute_id(&self.chain_id) == receipt.id
-            };
-            let mut submissions = history.submissions.iter().enumerate();
+        let is_match = |sent: &Transaction| {
+            sent.body.reference == receipt.reference && sent.body.compute_id(&self.chain_id) == receipt.id
+        };
+        if let Some(position) = history.injected_transactions.iter().position(is_match) {
+            history.injected_transactions.swap_remove(position);
+            return Ok(());
+        }
+        let submissions = &history.submissions[..self.outcomes.len()];
+        let named = Some(decode_reference(&receipt.reference)).filter(|&(index, offset)| {
+            submissions.get(index).and_then(|submission| submission.transactions.get(offset)).is_some_and(is_match)
+        });
+        // The triggers of seeded bugs have their own references.
+        let search_submissions = || {
+            let mut submissions = submissions.iter().enumerate();
             submissions
                 .find_map(|(index, submission)| Some((index, submission.transactions.iter().position(is_match)?)))
         };
-        let duplicate = (receipt.status == qledger_types::STATUS_DUPLICATE).then(find_duplicate).flatten();
-        let (submission_index, offset) = duplicate.unwrap_or_else(|| decode_reference(&receipt.reference));
-        let submission = history.submissions.get(submission_index).filter(|_| submission_index < self.outcomes.len());
-        let sent = submission.and_then(|submission| submission.transactions.get(offset));
-        if sent.is_none_or(|transaction| transaction.body.compute_id(&self.chain_id) != receipt.id) {
+        let Some((submission_index, offset)) = named.or_else(search_submissions) else {
             return Err((Promise::ExactlyOnce, "no client sent this transaction".into()));
-        }
+        };
         if std::mem::replace(&mut self.is_executed[submission_index][offset], true) {
             return Err((Promise::ExactlyOnce, format!("{submission_index}/{offset} has an earlier receipt")));
         }
@@ -366,10 +396,15 @@ impl<'a> Checker<'a> {
         let mut history = self.history.lock();
         for (submission_index, (outcomes, is_executed)) in self.outcomes.iter().zip(&self.is_executed).enumerate() {
             for (offset, outcome) in outcomes.iter().enumerate().filter(|(offset, _)| !is_executed[*offset]) {
-                let expiry_height = history.submissions[submission_index].transactions[offset].body.expiry_height;
+                let order = history.submissions[submission_index].transactions[offset].body.get_order_id();
+                let is_sealed = || {
+                    order
+                        .zip(self.sealed_range.as_ref())
+                        .is_some_and(|(order, range)| range.contains(&order.compute_key()))
+                };
                 match outcome {
                     Outcome::Pending => {}
-                    Outcome::Expired if expiry_height.get() <= self.tip.height => self.summary.expired += 1,
+                    Outcome::Expired if is_sealed() => self.summary.expired += 1,
                     _ => history.add_violation(
                         Promise::Receipts,
                         format!("the client received {outcome:?} for {submission_index}/{offset}, which no block has"),

@@ -6,9 +6,8 @@ use qledger_devnet::Layout;
 use qledger_execution::Program;
 use qledger_load::genesis_state::INITIAL_BALANCE;
 use qledger_load::keys::derive_public_key;
-use qledger_node::admin::ProgramReplacement;
 use qledger_quorum::plan_cross_checks;
-use qledger_types::{Declaration, Genesis, Signable, ValidatorId};
+use qledger_types::{Declaration, Genesis, Signable, TransactionBody, ValidatorId};
 
 use super::{Harness, find_binary};
 
@@ -53,18 +52,22 @@ impl Harness {
         self.install_bug_on(bug, 0..self.devnet.count_nodes())
     }
 
+    pub fn build_trigger_blocks(&self, bug: &Bug) -> Vec<Vec<TransactionBody>> {
+        let account_count = self.options.accounts;
+        bug.trigger.build_blocks(&TriggerContext {
+            account_count,
+            balance: INITIAL_BALANCE,
+            get_key: derive_public_key,
+        })
+    }
+
     /// Returns the submission whose block shows the symptom, if a transaction triggers it.
     pub fn trigger_bug(&mut self, bug: &Bug) -> Result<Option<usize>> {
         if let Trigger::Height(height) = bug.trigger {
             self.wait_for_height(height - 1)?;
         }
-        let context = TriggerContext {
-            account_count: self.options.accounts,
-            balance: INITIAL_BALANCE,
-            get_key: derive_public_key,
-        };
         let mut submission_index = None;
-        for bodies in bug.trigger.build_blocks(&context) {
+        for bodies in self.build_trigger_blocks(bug) {
             submission_index.map(|index| self.wait_for_results(index)).transpose()?;
             submission_index = Some(self.load.submit_bodies(bodies, 0));
         }
@@ -101,15 +104,12 @@ fn swap_executor(layout: &Layout, genesis: &Genesis, node_index: usize, target: 
         SwapTarget::Spread => plan_cross_checks(&membership, validator).candidates.first().copied(),
         SwapTarget::Implementation(name) => membership.find_implementation(name),
         SwapTarget::Patched(name) => {
-            let replacement =
-                ProgramReplacement { implementation: name.into(), program: build_unpatched_program(name)? };
-            return admin.swap_executor(None, Some(replacement));
+            let program = build_unpatched_program(name)?;
+            layout.edit_config(node_index, |config| drop(config.executors.insert(name.into(), program)))?;
+            return admin.reload_programs().map(drop);
         }
     };
     let implementation = implementation.with_context(|| format!("genesis has no implementation for {target:?}"))?;
     let declaration = Declaration { validator, implementation, sequence: 1 };
-    admin.swap_executor(
-        Some(declaration.sign(&genesis.compute_chain_id(), &layout.load_operator_key(node_index)?)),
-        None,
-    )
+    admin.swap_executor(declaration.sign(&genesis.compute_chain_id(), &layout.load_operator_key(node_index)?))
 }

@@ -118,7 +118,9 @@ pub struct History {
     pub former_byzantine_nodes: BTreeSet<usize>,
     /// The nodes that answered `unknown` for a transaction.
     pub nodes_with_unknown_outcome: BTreeSet<usize>,
-    /// A Byzantine validator puts transactions of accounts that do not exist into its lane.
+    /// Those that bypassed admission, and have no receipt yet in the checker's replay.
+    pub injected_transactions: Vec<Transaction>,
+    /// A validator puts bodies of [`super::build_rejected_body`] into its lane.
     pub has_byzantine_transactions: bool,
     pub sent_count: u64,
     pub unresolved_count: u64,
@@ -159,6 +161,11 @@ impl History {
         self.nodes.iter().filter_map(|node| Some(node.get_serving_status()?.backlog_count)).max().unwrap_or(0)
     }
 
+    /// The highest floor that a serving node reports. `None` before the first block of rule version 4.
+    pub fn get_floor_ms(&self) -> Option<u64> {
+        self.nodes.iter().filter_map(|node| node.get_serving_status()?.floor_ms).max()
+    }
+
     /// Requests to one node must not overlap, or their order would be unknown.
     pub fn record_status(&mut self, node_index: usize, status: Option<Status>) {
         let node = &mut self.nodes[node_index];
@@ -184,6 +191,25 @@ impl History {
             );
             self.add_violation(Promise::Agreement, detail);
         }
+    }
+
+    /// Forgets every answer above `height`, after the loss of all copies of those blocks. No node may run. Returns the
+    /// submission's index for each transaction that is pending again.
+    pub(super) fn discard_above(&mut self, height: Height) -> Vec<usize> {
+        self.blocks.split_off(&(height + 1));
+        self.account_reads.retain(|(_, view)| view.height <= height);
+        self.nodes.iter_mut().for_each(|node| node.highest_height = node.highest_height.min(height));
+        let mut submission_indexes = Vec::new();
+        for (submission_index, submission) in self.submissions.iter_mut().enumerate() {
+            for outcome in &mut submission.outcomes {
+                if matches!(*outcome, Outcome::Executed { height: own_height, .. } if own_height > height) {
+                    (*outcome, submission.resolved_at) = (Outcome::Pending, None);
+                    submission_indexes.push(submission_index);
+                }
+            }
+        }
+        self.unresolved_count += submission_indexes.len() as u64;
+        submission_indexes
     }
 
     pub fn add_submission(&mut self, transactions: Vec<Transaction>) {
@@ -223,7 +249,7 @@ impl History {
                     self.nodes_with_unknown_outcome.insert(node_index);
                     is_acknowledged = false;
                 }
-                Outcome::Refused(Refusal::BacklogFull | Refusal::ExpiryTooFar) => {
+                Outcome::Refused(Refusal::BacklogFull | Refusal::TooEarly) => {
                     self.refused_count += 1;
                     is_acknowledged = false;
                 }

@@ -11,13 +11,11 @@ use qledger_client::{Client, TransactionOutcome};
 use qledger_load::keys::sign_bodies;
 use qledger_load::traffic::Traffic;
 use qledger_schema::MAX_SUBMISSION_TRANSACTIONS;
-use qledger_types::{
-    Action, Hash, Height, MAX_LIFETIME, PublicKey, Reference, TransactionBody, UNIQUE_TRANSACTION_VERSION,
-};
+use qledger_types::{Action, Hash, Height, OrderId, PublicKey, Reference, TransactionBody};
 use tokio::runtime::Handle;
 use tokio::time::{MissedTickBehavior, interval, sleep};
 
-use super::{History, encode_reference};
+use super::{History, encode_reference, get_unix_time_ms};
 
 const SEND_INTERVAL: Duration = Duration::from_millis(20);
 /// How long a node is asked to wait for results.
@@ -51,8 +49,6 @@ pub struct Load {
     client: Mutex<Option<Client>>,
     pub client_calls: Mutex<Vec<ClientCall>>,
     chain_id: Hash,
-    /// False under rule version 1.
-    has_unique_bodies: bool,
     history: Arc<Mutex<History>>,
     runtime: Handle,
     rate: AtomicU64,
@@ -68,7 +64,6 @@ impl Load {
     /// The rate is 0 until [`Self::set_rate`]. `normal_rate` distinguishes a normal backlog from that of a halt.
     pub(super) fn start(
         chain_id: Hash,
-        has_unique_bodies: bool,
         history: Arc<Mutex<History>>,
         runtime: Handle,
         traffic: Traffic,
@@ -78,7 +73,6 @@ impl Load {
             client: Mutex::default(),
             client_calls: Mutex::default(),
             chain_id,
-            has_unique_bodies,
             history,
             runtime,
             rate: AtomicU64::new(0),
@@ -111,47 +105,50 @@ impl Load {
         *self.client.lock() = client;
     }
 
+    /// Forgets the blocks above `height`, and sends their transactions again. Returns their count. No node may run.
+    pub fn discard_results_above(&self, height: Height) -> usize {
+        let mut submission_indexes = self.history.lock().discard_above(height);
+        let transaction_count = submission_indexes.len();
+        submission_indexes.dedup();
+        self.queues.lock().failed.extend(submission_indexes);
+        transaction_count
+    }
+
     pub fn is_backlog_normal(&self) -> bool {
         self.history.lock().get_backlog_count() <= self.normal_backlog_count
     }
 
-    /// Sets the references and expiry heights of `bodies`, signs them with the senders' test keys, and sends them as one
-    /// request to the serving node at `node_cursor`. Returns the index of the submission.
+    /// Makes new orders of `bodies`, signs them with the senders' test keys, and sends them as one request to the serving
+    /// node at `node_cursor`. Returns the index of the submission.
     pub fn submit_bodies(self: &Arc<Self>, bodies: Vec<TransactionBody>, node_cursor: usize) -> usize {
         let _guard = self.submit_lock.lock();
-        self.submit_while_locked(bodies, node_cursor, |_| {})
+        self.submit_while_locked(&self.assign_orders(bodies), node_cursor)
     }
 
-    /// Calls `edit_bodies` once the references are set. Only a duplicate may get another one.
-    pub fn submit_edited_bodies(
-        self: &Arc<Self>,
-        bodies: Vec<TransactionBody>,
-        edit_bodies: impl FnOnce(&mut Vec<TransactionBody>),
-    ) -> usize {
+    /// Like [`Self::submit_bodies`], but keeps their references and creation times.
+    pub fn submit_unchanged_bodies(self: &Arc<Self>, bodies: &[TransactionBody]) -> usize {
         let _guard = self.submit_lock.lock();
-        self.submit_while_locked(bodies, 0, edit_bodies)
+        self.submit_while_locked(bodies, 0)
     }
 
-    fn submit_while_locked(
-        self: &Arc<Self>,
-        mut bodies: Vec<TransactionBody>,
-        node_cursor: usize,
-        edit_bodies: impl FnOnce(&mut Vec<TransactionBody>),
-    ) -> usize {
-        let (submission_index, height) = {
-            let history = self.history.lock();
-            (history.submissions.len(), history.get_height())
-        };
-        let client = self.client.lock().clone();
+    fn assign_orders(&self, mut bodies: Vec<TransactionBody>) -> Vec<TransactionBody> {
+        let (submission_index, created_ms) = (self.history.lock().submissions.len(), get_unix_time_ms());
         for (offset, body) in bodies.iter_mut().enumerate() {
-            body.reference = encode_reference(submission_index, offset);
-            body.expiry_height = (height + MAX_LIFETIME / 2).into();
-            if self.has_unique_bodies {
-                (body.version, body.lifetime) = (UNIQUE_TRANSACTION_VERSION, ((MAX_LIFETIME / 2) as u16).into());
-            }
+            let order =
+                OrderId { from: body.from.get(), reference: encode_reference(submission_index, offset), created_ms };
+            let action = body.parse_action().expect("the load's bodies are well formed");
+            *body = TransactionBody {
+                deadline_ms: body.deadline_ms,
+                ..TransactionBody::from_order(order, body.key, action)
+            };
         }
-        edit_bodies(&mut bodies);
-        let transactions = sign_bodies(&self.chain_id, &bodies);
+        bodies
+    }
+
+    fn submit_while_locked(self: &Arc<Self>, bodies: &[TransactionBody], node_cursor: usize) -> usize {
+        let submission_index = self.history.lock().submissions.len();
+        let client = self.client.lock().clone();
+        let transactions = sign_bodies(&self.chain_id, bodies);
         self.history.lock().add_submission(transactions);
         let load = Arc::clone(self);
         self.runtime.spawn(async move {
@@ -189,7 +186,7 @@ impl Load {
                     let action = Action::Transfer { to: row.to, amount: row.amount };
                     TransactionBody::new(row.from, PublicKey::ZERO, action, Reference::ZERO, 0)
                 });
-                self.submit_while_locked(bodies.collect(), rows[0].node as usize, |_| {});
+                self.submit_while_locked(&self.assign_orders(bodies.collect()), rows[0].node as usize);
             }
         }
     }

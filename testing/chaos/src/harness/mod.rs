@@ -5,10 +5,12 @@
 mod checker;
 mod executors;
 mod history;
+mod intake;
 mod load;
 mod observer;
 mod plan;
 mod processes;
+mod restart;
 mod timeline;
 mod waiting;
 
@@ -18,9 +20,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-pub use checker::{FIRST_BYZANTINE_SENDER, Summary};
+pub use checker::Summary;
 pub use executors::*;
 pub use history::*;
+pub use intake::*;
 pub use load::Load;
 use parking_lot::Mutex;
 pub use plan::*;
@@ -70,6 +73,10 @@ pub fn find_binary(name: &str) -> Result<PathBuf> {
     Ok(path)
 }
 
+pub fn get_unix_time_ms() -> u64 {
+    std::time::SystemTime::UNIX_EPOCH.elapsed().expect("the clock is after 1970").as_millis() as u64
+}
+
 impl Harness {
     /// Generates the network without starting it, so that a scenario can configure its nodes first.
     pub fn create(directory: &Path, plan: NetworkPlan, options: &Options) -> Result<Self> {
@@ -104,14 +111,7 @@ impl Harness {
         let chain_id = devnet.get_genesis().compute_chain_id();
         let harness = Self {
             options: options.clone(),
-            load: Load::start(
-                chain_id,
-                plan.rules.is_some(),
-                Arc::clone(&history),
-                runtime.handle().clone(),
-                traffic,
-                rate,
-            ),
+            load: Load::start(chain_id, Arc::clone(&history), runtime.handle().clone(), traffic, rate),
             runtime,
             devnet,
             history,
@@ -121,6 +121,8 @@ impl Harness {
             is_exit_expected: false,
             groups: validators.iter().map(|(group, _)| *group).collect(),
         };
+        // All processes share one clock, so no order is created ahead of it (F13).
+        harness.edit_all_configs(|config| config.replica.restart_delay_ms = 0)?;
         (0..validators.len()).try_for_each(|node_index| harness.observe_node(node_index))?;
         harness.runtime.spawn(observer::read_accounts(Arc::clone(&harness.history)));
         Ok(harness)
@@ -144,6 +146,14 @@ impl Harness {
     pub fn edit_all_configs(&self, edit: impl Fn(&mut Config)) -> Result<()> {
         (0..self.devnet.count_nodes())
             .try_for_each(|node_index| self.devnet.get_layout().edit_config(node_index, &edit))
+    }
+
+    /// Drops `resources` with the runtime, for processes that the checker still needs after the scenario.
+    pub fn keep_until_exit(&self, resources: impl Send + 'static) {
+        self.runtime.spawn(async move {
+            let _resources = resources;
+            std::future::pending::<()>().await
+        });
     }
 
     pub fn log(&self, message: impl Into<String>) {
@@ -215,7 +225,8 @@ impl Harness {
         };
         command.extend(["--config".into(), self.devnet.get_layout().get_config_path(node_index).display().to_string()]);
         let mut history = self.history.lock();
-        let is_byzantine = !matches!(behavior, None | Some(Behavior::RelayLoss { .. }));
+        let is_byzantine =
+            !matches!(behavior, None | Some(Behavior::RelayLoss { .. } | Behavior::UncheckedIntake { .. }));
         history.nodes[node_index].is_byzantine = is_byzantine;
         history.former_byzantine_nodes.extend(is_byzantine.then_some(node_index));
         self.devnet.set_command(node_index, command)
@@ -223,6 +234,11 @@ impl Harness {
 
     /// Starts every node and the load, and returns once transfers settle.
     pub fn start_network(&mut self) -> Result<()> {
+        self.start_nodes()?;
+        self.start_load()
+    }
+
+    pub fn start_nodes(&mut self) -> Result<()> {
         let genesis = self.devnet.get_genesis();
         let describe_share = |name: &String| {
             let percent = self.compute_stake_percent(self.devnet.list_nodes_of(name));
@@ -232,8 +248,15 @@ impl Harness {
         self.log(format!("starting {} validators ({shares}), {} accounts", self.groups.len(), genesis.account_count));
         self.devnet.start_all()?;
         self.devnet.wait_until_ready(self.scale_timeout(60))?;
+        self.wait_until_converged()
+    }
+
+    /// Returns once transfers settle. The chain must run rule version 4, or be upgrading to it.
+    pub fn start_load(&mut self) -> Result<()> {
+        self.wait_until("the floor is in the past", self.scale_timeout(60), |harness| {
+            Ok(harness.history.lock().get_floor_ms().filter(|floor_ms| *floor_ms < get_unix_time_ms()))
+        })?;
         self.load.set_rate(self.rate);
-        self.wait_until_converged()?;
         self.wait_for_blocks(WARM_UP_BLOCK_COUNT)?;
         self.wait_until("the first transfers settle", self.scale_timeout(30), |harness| {
             Ok(harness.history.lock().submissions.iter().find_map(|submission| submission.resolved_at))

@@ -3,10 +3,12 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
+use qledger_client::{ClientError, RawClient};
 use qledger_replica::NodeState;
 use qledger_schema::{HaltReport, Outcome, Status};
 use qledger_types::Height;
 
+use super::checker::retry_pending_read;
 use super::{Harness, check_no_exit};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -109,6 +111,29 @@ impl Harness {
         })
     }
 
+    /// Reads from `client`, again while its node is behind.
+    pub fn read_from_node<T>(
+        &self,
+        client: &RawClient,
+        fetch: impl AsyncFn(&RawClient) -> Result<T, ClientError>,
+    ) -> Result<T, ClientError> {
+        self.runtime.block_on(retry_pending_read(client, &fetch))
+    }
+
+    /// Like [`Self::read_from_node`], from the node with the highest height.
+    pub fn read_from_chain<T>(&self, fetch: impl AsyncFn(&RawClient) -> Result<T, ClientError>) -> Result<T> {
+        Ok(self.read_from_node(&self.select_client()?, fetch)?)
+    }
+
+    /// Fails if `duration` misses a speed goal, unless `--ignore-speed-goals` is given.
+    pub fn check_speed_goal(&self, name: &str, duration: Duration, goal: Duration) -> Result<()> {
+        ensure!(
+            duration <= goal || self.options.ignore_speed_goals,
+            "{name} is {duration:?}, expected at most {goal:?}"
+        );
+        Ok(())
+    }
+
     pub fn fetch_halt_report(&self) -> Result<HaltReport> {
         Ok(self.runtime.block_on(self.select_client()?.get_halt())?)
     }
@@ -132,7 +157,8 @@ impl Harness {
             // A slow round is no dispute yet.
             let is_disputed = |report: &HaltReport| {
                 let results = &report.votes.results;
-                results.len() > 1 || (report.votes.missing_operators.is_empty() && results[0].result.is_none())
+                let has_failed = matches!(&results[..], [only] if only.result.is_none());
+                results.len() > 1 || (report.votes.missing_operators.is_empty() && has_failed)
             };
             Ok(report.filter(|report| trigger_submission.is_none() || is_disputed(report)))
         })

@@ -164,6 +164,7 @@ impl Injector<'_> {
     /// Returns once each of the nodes has read its stepped clock.
     fn step_clocks(&mut self, node_indexes: &[usize], offset_seconds: i64) -> Result<()> {
         self.timeline.log(format!("  by {offset_seconds} s"));
+        node_indexes.iter().try_for_each(|index| self.recorder.log_event("step_clock", *index))?;
         node_indexes.iter().try_for_each(|index| self.clocks[*index].set_offset(offset_seconds))?;
         let deadline = Instant::now() + RECOVERY_TIMEOUT;
         for &node_index in node_indexes {

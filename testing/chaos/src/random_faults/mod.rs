@@ -45,7 +45,7 @@ pub const SCENARIO: RecordedScenario = RecordedScenario {
     description: "kills, pauses, partitions, clock steps, and lost or copied disks, verified by the history checker",
     default_rate: 2000,
     required_counter: "command_transfer_exit_0",
-    build_rules: |block_interval_ms| Some(Rules::from_block_interval(block_interval_ms)),
+    build_rules: |_| Some(Rules::default()),
     configure_nodes: |_| Ok(()),
     run: inject_faults,
 };

@@ -7,7 +7,8 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use qledger_client::ConnectionOptions;
 use qledger_schema::{
-    BINARY_CONTENT_TYPE, BinaryHeader, Outcome, SubmissionResult, TransactionRequest, decode_records, encode_records,
+    BINARY_CONTENT_TYPE, BinaryHeader, OrderRecord, Outcome, SubmissionResult, TransactionRequest, decode_records,
+    encode_records,
 };
 use qledger_types::{Height, Receipt, Transaction};
 use reqwest::header::CONTENT_TYPE;
@@ -25,6 +26,8 @@ pub enum Payload<'a> {
     None,
     Json(&'a Transaction),
     Batch(&'a [Transaction]),
+    /// A lookup of their orders.
+    Orders(&'a [Transaction]),
 }
 
 pub struct Response {
@@ -44,8 +47,6 @@ pub fn build_http_client(options: &ConnectionOptions, urls: &[String]) -> Result
     let mut builder = reqwest::Client::builder()
         .connect_timeout(options.connect_timeout)
         .timeout(REQUEST_TIMEOUT)
-        // Without it, nodes take the recorder for a client of an earlier release (K23).
-        .user_agent("qledger-chaos")
         .pool_idle_timeout(POOL_IDLE_TIMEOUT)
         .redirect(reqwest::redirect::Policy::none())
         .no_proxy();
@@ -79,13 +80,19 @@ impl Recorder {
                 let body = encode_records(&self.chain_id, 0, transactions);
                 (self.http.post(url).header(CONTENT_TYPE, BINARY_CONTENT_TYPE).body(body), transactions)
             }
+            Payload::Orders(transactions) => {
+                let orders = transactions.iter().filter_map(|transaction| transaction.body.get_order_id());
+                let body = encode_records(&self.chain_id, 0, &Vec::from_iter(orders.map(OrderRecord::from)));
+                (self.http.post(url).header(CONTENT_TYPE, BINARY_CONTENT_TYPE).body(body), transactions)
+            }
         };
         if let Some(token) = &self.token {
             request = request.bearer_auth(token);
         }
         let mut metadata = json!({"node": node_index, "target": target});
         if !sent.is_empty() {
-            metadata["sent"] = json!(self.store.intern_transactions(sent)?);
+            let field = if matches!(payload, Payload::Orders(_)) { "orders" } else { "sent" };
+            metadata[field] = json!(self.store.intern_transactions(sent)?);
         }
         metadata["start_us"] = self.store.get_time_us().into();
         let outcome: reqwest::Result<_> = async {
@@ -105,7 +112,7 @@ impl Recorder {
             metadata["transactions"] = json!(self.store.intern_transactions(transactions)?);
             logged_body = &logged_body[..LIST_HEADER_BYTES];
         } else if logged_body.starts_with(b"QLRC") && logged_body.len() >= LIST_HEADER_BYTES {
-            // A list of version 2 has the salt between its header and its records.
+            // A list of version 2 or 3 has the salt between its header and its records.
             let salt_bytes = (logged_body.len() - LIST_HEADER_BYTES) % size_of::<Receipt>();
             let (header, records) = logged_body.split_at(LIST_HEADER_BYTES + salt_bytes);
             metadata["receipts_offset"] = self.store.intern_receipts(records)?.into();
@@ -126,6 +133,8 @@ impl Recorder {
         let body = self.send_request(node_index, target, min_height, payload).await?.parse_json();
         let height = body.as_ref().and_then(|body| body["height"].as_u64());
         self.highest_height.fetch_max(height.unwrap_or(0), Ordering::Relaxed);
+        let floor_ms = body.as_ref().and_then(|body| body["floor_ms"].as_u64());
+        self.floor_ms.fetch_max(floor_ms.unwrap_or(0), Ordering::Relaxed);
         Ok(body)
     }
 
@@ -138,11 +147,22 @@ impl Recorder {
         min_height: Option<Height>,
     ) -> Result<Option<Vec<Outcome>>> {
         let target = format!("/v1/transactions/batch?wait_ms={wait_ms}");
-        let response = self.send_request(node_index, &target, min_height, Payload::Batch(transactions)).await?;
+        let outcomes = self.request_outcomes(node_index, &target, min_height, Payload::Batch(transactions)).await?;
+        Ok(outcomes.filter(|outcomes| outcomes.len() == transactions.len()))
+    }
+
+    pub(super) async fn request_outcomes(
+        &self,
+        node_index: usize,
+        target: &str,
+        min_height: Option<Height>,
+        payload: Payload<'_>,
+    ) -> Result<Option<Vec<Outcome>>> {
+        let response = self.send_request(node_index, target, min_height, payload).await?;
         let Ok((height, results)) = decode_records::<SubmissionResult>(&self.chain_id, &response.body) else {
             return Ok(None);
         };
         self.highest_height.fetch_max(height, Ordering::Relaxed);
-        Ok((results.len() == transactions.len()).then(|| results.iter().copied().map(Outcome::from).collect()))
+        Ok(Some(results.iter().copied().map(Outcome::from).collect()))
     }
 }

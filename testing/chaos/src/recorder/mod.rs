@@ -17,7 +17,7 @@ use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use qledger_client::ConnectionOptions;
 use qledger_load::traffic::{Shape, Traffic, TrafficOptions};
-use qledger_types::{Genesis, Hash, Height, Membership, Transaction};
+use qledger_types::{Genesis, Hash, Height, Transaction};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 use tokio::time::timeout;
@@ -26,6 +26,7 @@ use tokio_util::task::TaskTracker;
 use self::http::{Payload, build_http_client};
 use self::one_shot::CommandEnvironment;
 use self::store::Store;
+use crate::harness::get_unix_time_ms;
 
 pub type Random = Xoshiro256PlusPlus;
 
@@ -34,7 +35,7 @@ const MAX_RATE: u64 = 500_000;
 const KEY_ROTATION_CLIENT_COUNT: usize = 4;
 const LINEARIZABLE_READER_COUNT: usize = 2;
 const COMMAND_CLIENT_COUNT: usize = 4;
-const MEMBERSHIP_POLL_INTERVAL: Duration = Duration::from_millis(500);
+const FLOOR_POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// How long after the load stops the clients keep sending transactions that have no result.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(180);
 
@@ -63,8 +64,8 @@ pub struct Recorder {
     /// Keeps the transactions of two recordings on one chain distinct.
     run_id: [u8; 7],
     highest_height: AtomicU64,
-    /// That of a unique body (V10), or 0 under rule version 1.
-    max_lifetime: AtomicU64,
+    /// The highest `floor_ms` in any status so far. 0 before rule version 4.
+    floor_ms: AtomicU64,
     sent_count: AtomicU64,
     resolved_count: AtomicU64,
     samples: Mutex<Vec<Transaction>>,
@@ -102,7 +103,7 @@ impl Recorder {
             seed,
             run_id: rand::random(),
             highest_height: AtomicU64::new(0),
-            max_lifetime: AtomicU64::new(genesis.build_membership().get_max_lifetime().map_or(0, u64::from)),
+            floor_ms: AtomicU64::new(0),
             sent_count: AtomicU64::new(0),
             resolved_count: AtomicU64::new(0),
             samples: Mutex::default(),
@@ -118,31 +119,29 @@ impl Recorder {
         for _ in 0..LINEARIZABLE_READER_COUNT {
             recorder.spawn_client(Arc::clone(&recorder).read_without_min_height(fork_random(&mut random)));
         }
-        for _ in 0..KEY_ROTATION_CLIENT_COUNT {
-            recorder.spawn_client(Arc::clone(&recorder).rotate_keys(fork_random(&mut random)));
-        }
-        recorder.spawn_client(Arc::clone(&recorder).start_unique_clients(fork_random(&mut random)));
+        recorder.spawn_client(Arc::clone(&recorder).start_closed_loop_writers(fork_random(&mut random)));
         (0..node_count).for_each(|node_index| recorder.spawn_client(Arc::clone(&recorder).poll_status(node_index)));
         Ok(recorder)
     }
 
-    /// Waits until the chain runs rule version 2.
-    async fn start_unique_clients(self: Arc<Self>, mut random: Random) -> Result<()> {
-        while !self.is_stopping() {
+    /// Waits until the chain runs rule version 4, and the pause of its upgrade is over.
+    async fn start_closed_loop_writers(self: Arc<Self>, mut random: Random) -> Result<()> {
+        while !(1..get_unix_time_ms()).contains(&self.get_floor_ms()) && !self.is_stopping() {
             let (node_index, min_height) = self.select_node(&mut random);
-            let view = self.request_json(node_index, "/v1/membership", min_height, Payload::None).await?;
-            let membership = view.map(|mut view| serde_json::from_value(view["membership"].take())).transpose()?;
-            if let Some(Membership { rules: Some(rules), parameters, .. }) = membership {
-                self.max_lifetime
-                    .store(rules.compute_max_lifetime(parameters.block_interval_ms).into(), Ordering::Relaxed);
-                for _ in 0..COMMAND_CLIENT_COUNT {
-                    self.spawn_client(Arc::clone(&self).run_commands(fork_random(&mut random)));
-                }
-                break;
-            }
-            tokio::time::sleep(MEMBERSHIP_POLL_INTERVAL).await;
+            self.request_json(node_index, "/v1/membership", min_height, Payload::None).await?;
+            tokio::time::sleep(FLOOR_POLL_INTERVAL).await;
+        }
+        for _ in 0..KEY_ROTATION_CLIENT_COUNT {
+            self.spawn_client(Arc::clone(&self).rotate_keys(fork_random(&mut random)));
+        }
+        for _ in 0..COMMAND_CLIENT_COUNT {
+            self.spawn_client(Arc::clone(&self).run_commands(fork_random(&mut random)));
         }
         Ok(())
+    }
+
+    fn get_floor_ms(&self) -> u64 {
+        self.floor_ms.load(Ordering::Relaxed)
     }
 
     /// Every node must answer at the start, so that a wrong URL, token or genesis fails at once.

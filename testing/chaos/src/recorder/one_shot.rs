@@ -16,7 +16,7 @@ use serde_json::{Value, json};
 use tempfile::TempDir;
 
 use super::{Random, Recorder};
-use crate::harness::find_binary;
+use crate::harness::{find_binary, get_unix_time_ms};
 
 const MAX_LISTED_NODES: usize = 3;
 const COMMAND_INTERVAL: Duration = Duration::from_millis(100);
@@ -70,11 +70,11 @@ impl Recorder {
         while !self.is_stopping() {
             let [from, to] = [(); 2].map(|()| random.random_range(0..self.account_count));
             let amount = if random.random_ratio(1, 5) { u64::MAX / 2 } else { random.random_range(1..1000) };
-            let mut payment =
-                format!("--from {from} --reference {:032x} --timeout {TIMEOUT_SECONDS}", rand::random::<u128>());
-            if random.random() {
-                payment += &format!(" --unused-through {}", self.get_height());
-            }
+            // The reference holds the creation time. One order in five races with the floor.
+            let created_ms =
+                if random.random_ratio(1, 5) { self.select_time_near_floor(&mut random) } else { get_unix_time_ms() };
+            let reference = qledger_client::build_reference(created_ms, rand::random());
+            let payment = format!("--from {from} --reference {reference} --timeout {TIMEOUT_SECONDS}");
             let build_transfer = |amount| format!("transfer {payment} --to {to} --amount {amount}");
             let mut steps = [
                 build_transfer(amount),

@@ -7,12 +7,13 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use futures_util::future::try_join_all;
 use futures_util::{TryStreamExt, stream};
-use qledger_types::{Height, Transaction, TransactionId};
+use qledger_types::{Height, Reference, Transaction, TransactionId};
 use rand::RngExt;
 use tokio::time::{MissedTickBehavior, sleep};
 
 use super::http::{Payload, Response};
 use super::{Random, Recorder, fork_random};
+use crate::harness::get_unix_time_ms;
 
 const STATUS_INTERVAL: Duration = Duration::from_millis(250);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
@@ -75,13 +76,37 @@ impl Recorder {
         let (height, account, with_proof) = (self.get_height(), sample.body.from, random.random_ratio(1, 4));
         let block_height = random.random_range(1..=height.max(1));
         let target = match random.random_range(0..100) {
-            0..30 => format!("/v1/accounts/{account}?proof={with_proof}"),
+            0..18 => format!("/v1/accounts/{account}?proof={with_proof}"),
+            18..26 => {
+                // A reference that nobody sends has a proof of absence once the floor has passed its time.
+                let (reference, created_ms) = match sample.body.get_created_ms() {
+                    Some(created_ms) if random.random() => (sample.body.reference, created_ms),
+                    created_ms => (Reference(random.random()), created_ms.unwrap_or(self.get_floor_ms() / 2)),
+                };
+                let created_ms = if random.random_ratio(1, 3) {
+                    created_ms.min(self.get_floor_ms().saturating_sub(1000))
+                } else {
+                    created_ms
+                };
+                format!("/v1/accounts/{account}/payments/{reference}?created_ms={created_ms}&proof=true")
+            }
+            26..30 => {
+                let samples = (0..RESEND_BATCH_SIZE).filter_map(|_| self.select_sample(random));
+                let orders = Vec::from_iter(samples.filter(|sample| sample.body.get_order_id().is_some()));
+                if !orders.is_empty() {
+                    self.request_outcomes(node_index, "/v1/orders/lookup", min_height, Payload::Orders(&orders))
+                        .await?;
+                }
+                return Ok(());
+            }
             30..35 => format!("/v1/accounts/{}", random.random_range(0..self.account_count + 20)),
             35..45 => format!("/v1/accounts/{account}/payments/{}?proof={with_proof}", sample.body.reference),
             45..60 => format!("/v1/transactions/{}?proof={with_proof}", sample.body.compute_id(&self.chain_id)),
             60..68 => {
                 let mut never_sent_id = TransactionId(random.random());
-                never_sent_id.0[..8].copy_from_slice(&random.random_range(1..height + 20).to_be_bytes());
+                let base_ms = if random.random() { get_unix_time_ms() } else { self.get_floor_ms() };
+                let created_ms = (base_ms + 5000).saturating_sub(random.random_range(0..10_000));
+                never_sent_id.0[..8].copy_from_slice(&created_ms.to_be_bytes());
                 format!("/v1/transactions/{never_sent_id}")
             }
             68..80 => {

@@ -18,7 +18,7 @@ use serde_json::{Value, json};
 use sha2::{Digest, Sha256};
 use zerocopy::IntoBytes;
 
-const HISTORY_VERSION: u32 = 3;
+const HISTORY_VERSION: u32 = 4;
 const TRANSACTION_BYTES: u64 = size_of::<Transaction>() as u64;
 
 /// `(first index, count)` in `transactions.bin`.
@@ -60,14 +60,14 @@ impl Store {
         ensure!(fs::read_dir(directory)?.next().is_none(), "the history directory {name} is not empty");
         let state_root = prepare_checkpoint(&directory.join("genesis.checkpoint"), genesis.account_count.try_into()?)?;
         ensure!(state_root == genesis.state_root, "the genesis state_root is not that of a devnet with test keys");
-        let manifest =
-            json!({"version": HISTORY_VERSION, "genesis": genesis, "nodes": urls, "has_fault_log": has_fault_log});
+        let (start_ms, started_at) = (crate::harness::get_unix_time_ms(), Instant::now());
+        let manifest = json!({"version": HISTORY_VERSION, "genesis": genesis, "nodes": urls, "has_fault_log": has_fault_log, "start_ms": start_ms});
         fs::write(directory.join("history.json"), format!("{manifest:#}\n"))?;
         let create_file = |name: &str| File::create_new(directory.join(name));
         let receipts =
             ReceiptFile { file: create_file("receipts.bin")?, byte_count: 0, offsets_by_digest: HashMap::new() };
         Ok(Self {
-            started_at: Instant::now(),
+            started_at,
             log: Mutex::new(GzEncoder::new(create_file("log.gz")?, Compression::fast())),
             transactions: create_file("transactions.bin")?,
             transaction_count: AtomicU64::new(0),

@@ -9,7 +9,7 @@ use qledger_load::keys::{derive_public_key, sign_bodies};
 use qledger_load::traffic::Traffic;
 use qledger_schema::Outcome;
 use qledger_types::{
-    AccountId, Action, MAX_LIFETIME, PaymentId, PublicKey, Reference, SecretKey, Transaction, TransactionBody,
+    AccountId, Action, MAX_CLOCK_SKEW_MS, OrderId, PublicKey, Reference, SecretKey, Transaction, TransactionBody,
 };
 use rand::RngExt;
 use tokio::time::sleep;
@@ -17,15 +17,15 @@ use tokio::time::sleep;
 use super::http::Payload;
 use super::store::build_reference;
 use super::{Random, Recorder, fork_random};
+use crate::harness::get_unix_time_ms;
 
 const BATCHES_PER_SECOND: u64 = 40;
 /// One transfer in this many becomes an edge case; more do at rates below 1,000/s.
 const EDGE_CASE_PERIOD: u64 = 100;
-/// One unique transfer in this many is signed twice, and so is the first of each batch.
+/// One transfer in this many gets a competing body, and so does the first of each batch.
 const REPEAT_PERIOD: usize = 100;
-/// From rule version 2 on, one batch in this many has bodies of version 1, which nodes must refuse.
-const VERSION_1_PERIOD: u32 = 100;
-const UNIQUE_BODY_VERSION: u8 = 2;
+/// One batch in this many has bodies of version 1 or 2, which nodes must refuse.
+const OLD_VERSION_PERIOD: u32 = 100;
 const MAX_WAIT_MS: u64 = 6000;
 const RESEND_DELAY: Duration = Duration::from_millis(300);
 /// Transactions of each batch that are kept for later lookups and resends.
@@ -44,18 +44,17 @@ impl Recorder {
                 continue;
             }
             sent_count += due_count;
-            let lifetime = if random.random_ratio(1, 50) { MAX_LIFETIME - 1 } else { random.random_range(20..150) };
-            let (height, max_lifetime) = (self.get_height(), self.max_lifetime.load(Ordering::Relaxed));
-            let unused_through = (max_lifetime > 0 && !random.random_ratio(1, VERSION_1_PERIOD)).then_some(height);
-            let expiry_height = height + unused_through.map_or(lifetime, |_| lifetime.min(max_lifetime - 1));
+            let old_version = random.random_ratio(1, OLD_VERSION_PERIOD).then(|| random.random_range(1..=2));
+            let created_ms = get_unix_time_ms();
             let bodies = Vec::from_iter(traffic.by_ref().take(due_count as usize).map(|row| {
-                let action = Action::Transfer { to: row.to, amount: row.amount };
-                TransactionBody::new(row.from, PublicKey::ZERO, action, Reference::ZERO, expiry_height)
+                let order = OrderId { from: row.from, reference: Reference::ZERO, created_ms };
+                TransactionBody::from_order(order, PublicKey::ZERO, Action::Transfer { to: row.to, amount: row.amount })
             }));
             let (recorder, mut random) = (Arc::clone(&self), fork_random(&mut random));
             self.spawn_client(async move {
-                let transactions = recorder.sign_batch(bodies, unused_through, &mut random)?;
-                let (repeats, mut repeat_random) = (recorder.sign_repeats(&transactions), fork_random(&mut random));
+                let transactions = recorder.sign_batch(bodies, old_version, &mut random)?;
+                let mut repeat_random = fork_random(&mut random);
+                let repeats = recorder.sign_repeats(&transactions, &mut repeat_random);
                 tokio::try_join!(
                     recorder.resolve_transactions(transactions, &mut random),
                     recorder.resolve_transactions(repeats, &mut repeat_random)
@@ -66,22 +65,29 @@ impl Recorder {
         Ok(())
     }
 
-    /// Signs some of the unique payments again, with another expiry.
-    fn sign_repeats(&self, transactions: &[Transaction]) -> Vec<Transaction> {
-        let mut bodies = Vec::from_iter(transactions.iter().step_by(REPEAT_PERIOD).map(|transaction| transaction.body));
-        bodies.retain(|body| body.version == UNIQUE_BODY_VERSION && body.lifetime.get() > 1);
-        for body in &mut bodies {
-            body.lifetime -= 1;
-            body.expiry_height -= 1;
-        }
-        sign_bodies(&self.chain_id, &bodies)
+    /// Signs some of the references again: the same order, its cancel, another amount, or an order of the next second.
+    fn sign_repeats(&self, transactions: &[Transaction], random: &mut Random) -> Vec<Transaction> {
+        let build_repeat = |&Transaction { body, .. }: &Transaction| {
+            let order = body.get_order_id()?;
+            Some(match random.random_range(0..4) {
+                0 => TransactionBody { deadline_ms: u64::MAX.into(), ..body },
+                1 => TransactionBody::from_order(order, body.key, Action::Cancel),
+                2 => TransactionBody { amount: (body.amount.get() ^ 1).into(), ..body },
+                _ => TransactionBody { expiry_or_creation: (order.created_ms + 1000).into(), ..body },
+            })
+        };
+        let repeats = sign_bodies(
+            &self.chain_id,
+            &Vec::from_iter(transactions.iter().step_by(REPEAT_PERIOD).filter_map(build_repeat)),
+        );
+        self.samples.lock().extend(repeats.first());
+        repeats
     }
 
-    /// With `unused_through`, the bodies become unique.
     fn sign_batch(
         &self,
         mut bodies: Vec<TransactionBody>,
-        unused_through: Option<u64>,
+        old_version: Option<u8>,
         random: &mut Random,
     ) -> Result<Vec<Transaction>> {
         let first_index = self.store.reserve_indexes(bodies.len());
@@ -95,9 +101,9 @@ impl Recorder {
             } else if is_edge_case {
                 self.apply_edge_case(body, random);
             }
-            if let Some(height) = unused_through {
-                body.version = UNIQUE_BODY_VERSION;
-                body.lifetime = u16::try_from(body.expiry_height.get() - height)?.into();
+            if let Some(version) = old_version {
+                (body.version, body.lifetime) = (version, (u16::from(version - 1) * 10).into());
+                body.expiry_or_creation = (self.get_height() + 10).into();
             }
         }
         let mut transactions = sign_bodies(&self.chain_id, &bodies);
@@ -110,8 +116,11 @@ impl Recorder {
         Ok(transactions)
     }
 
+    pub(super) fn select_time_near_floor(&self, random: &mut Random) -> u64 {
+        (self.get_floor_ms() + 3000).saturating_sub(random.random_range(0..5000))
+    }
+
     fn apply_edge_case(&self, body: &mut TransactionBody, random: &mut Random) {
-        let height = self.get_height();
         match random.random_range(0..12) {
             0 => body.amount = 0.into(),
             1 => body.amount = u64::MAX.into(),
@@ -120,11 +129,11 @@ impl Recorder {
             3 => body.target[..4].copy_from_slice(&body.from.get().to_le_bytes()),
             4 => body.target[..4].copy_from_slice(&(AccountId::MAX - 1).to_le_bytes()),
             5 => body.deadline_ms = 1.into(),
-            6 => body.expiry_height = (height + 2 * MAX_LIFETIME).into(),
+            6 => body.expiry_or_creation += MAX_CLOCK_SKEW_MS + random.random_range(0..3000),
             7 => body.lifetime = 1.into(),
             8 => body.from = (AccountId::MAX - 1).into(),
             // Races with its own expiry.
-            _ => body.expiry_height = (height + random.random_range(0..4)).into(),
+            _ => body.expiry_or_creation = self.select_time_near_floor(random).into(),
         }
     }
 
@@ -156,11 +165,8 @@ impl Recorder {
         let index = self.store.reserve_indexes(1);
         let public_key = key.map_or_else(|| derive_public_key(from), SecretKey::get_public_key);
         let reference = build_reference(true, self.run_id, index);
-        let (id, height) = (PaymentId { from, reference }, self.get_height());
-        let body = match self.max_lifetime.load(Ordering::Relaxed) {
-            0 => TransactionBody::new(from, public_key, action, reference, height + 100),
-            limit => TransactionBody::new_unique(id, public_key, action, height, (limit - 1).min(100).try_into()?),
-        };
+        let order = OrderId { from, reference, created_ms: get_unix_time_ms() };
+        let body = TransactionBody::from_order(order, public_key, action);
         let transaction = match key {
             Some(key) => body.sign(&self.chain_id, key),
             None => sign_bodies(&self.chain_id, &[body])[0],
@@ -184,11 +190,6 @@ impl Recorder {
                 match self.request_json(node_index, &target, min_height, Payload::Json(&opening)).await? {
                     Some(answer) if answer["status"] != "pending" && answer["status"] != "unknown" => {
                         account = answer["receipt"]["to"].as_u64().and_then(|id| AccountId::try_from(id).ok());
-                        break;
-                    }
-                    // After the upgrade nodes refuse it, which only the binary endpoint gives as a result.
-                    None if !opening.body.is_unique() && self.max_lifetime.load(Ordering::Relaxed) > 0 => {
-                        self.resolve_transactions(vec![opening], &mut random).await?;
                         break;
                     }
                     _ => sleep(RESEND_DELAY).await,

@@ -22,7 +22,7 @@ pub const SCENARIO: Scenario = Scenario {
     plan_network: |case, options| {
         let mut plan = (dead_proposer::SCENARIO.plan_network)(case, options)?;
         plan.parameters.block_interval_ms = options.block_interval_ms;
-        plan.rules = Some(Rules::from_block_interval(options.block_interval_ms));
+        plan.rules = Some(Rules::default());
         Ok(plan)
     },
     run: run_scenario,

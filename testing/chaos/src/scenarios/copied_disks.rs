@@ -6,13 +6,13 @@ use std::process::Command;
 
 use anyhow::{Result, ensure};
 
-use super::outage::{FIRST_VOTE_MESSAGE, Restart, kill_nodes, restart_until_voting};
+use super::outage::{FIRST_VOTE_MESSAGE, Restart, kill_nodes};
 use super::{Scenario, build_cases};
 use crate::harness::{Harness, NetworkPlan, pause_and_wait};
 
 pub const SCENARIO: Scenario = Scenario {
     name: "copied-disks",
-    description: "80% of the stake is restored with `cp -a` and starts first; it waits for the rest, and does not fork",
+    description: "80% of the stake is restored with `cp -a` and starts first; it waits for a manifest, and does not fork",
     list_cases: || build_cases(&["new-files", IN_PLACE]),
     plan_network: |_, _| Ok(NetworkPlan::default()),
     run,
@@ -59,7 +59,8 @@ fn run(harness: &mut Harness, case: &str) -> Result<()> {
             "a restored node voted before the intact ones started"
         );
     }
-    restart_until_voting(harness, &intact)?;
+    intact.iter().try_for_each(|node_index| Restart::start(harness, *node_index).map(drop))?;
+    harness.restart_chain()?;
     restarts.iter().try_for_each(|restart| restart.wait_for_first_vote(harness).map(drop))?;
     harness.wait_for_blocks(3)
 }

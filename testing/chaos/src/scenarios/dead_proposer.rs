@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use qledger_registry::{build_tip, check_block, select_proposer};
-use qledger_types::{Block, ChainTip, ChainVerifier};
+use qledger_types::{Block, ChainTip, ChainVerifier, Round};
 
 use super::outage::{compute_percentile, convert_to_ms, kill_nodes, restart_until_voting};
 use super::{Scenario, build_cases};
@@ -35,16 +35,22 @@ const FAULT_WINDOW_COUNT: usize = 2;
 /// Advances `tip` to the latest height. Returns the number of blocks whose round 0 belonged to one of `victims` and
 /// failed.
 pub(super) fn advance_tip(harness: &Harness, tip: &mut ChainTip, victims: &[usize]) -> Result<u64> {
-    let (verifier, mut miss_count) = (ChainVerifier(harness.devnet.get_genesis().compute_chain_id()), 0);
+    let mut miss_count = 0;
     for height in tip.height + 1..=harness.get_height() {
-        let view = harness.runtime.block_on(harness.select_client()?.with_min_height(height).get_block(height))?;
-        let block = Block { header: view.header.context("no header")?, body: view.body.context("no body")? };
         let proposer = usize::from(select_proposer(&tip.registry, height, 0));
-        miss_count += u64::from(block.header.round > 0 && victims.contains(&proposer));
-        let result = view.certificate.context("no certificate")?.value.result;
-        *tip = build_tip(&block.header, result, check_block(tip, &verifier, &block)?);
+        miss_count += u64::from(append_next_block(harness, tip)? > 0 && victims.contains(&proposer));
     }
     Ok(miss_count)
+}
+
+/// Advances `tip` by one block, and returns that block's round.
+pub(super) fn append_next_block(harness: &Harness, tip: &mut ChainTip) -> Result<Round> {
+    let (verifier, height) = (ChainVerifier(harness.devnet.get_genesis().compute_chain_id()), tip.height + 1);
+    let view = harness.read_from_chain(async |client| client.with_min_height(height).get_block(height).await)?;
+    let block = Block { header: view.header.context("no header")?, body: view.body.context("no body")? };
+    let result = view.certificate.context("no certificate")?.value.result;
+    *tip = build_tip(&block.header, result, check_block(tip, &verifier, &block)?);
+    Ok(block.header.round)
 }
 
 /// From a transfer's creation until a client first sees its block as finalized.

@@ -61,13 +61,13 @@ pub fn observe_dispute(
     harness.wait_for_halt(trigger_submission)?;
     let faulty = BTreeSet::from_iter(faulty.iter().copied());
     let correct = BTreeSet::from_iter((0..harness.devnet.count_nodes()).filter(|index| !faulty.contains(index)));
-    let condition = format!("the faulty validators show {symptom:?} and the others agree");
+    let condition =
+        format!("the faulty validators show {symptom:?} and the others agree, and the halt's cause is a dispute");
     let report = harness.wait_until(&condition, harness.scale_timeout(30), |harness| {
         let report = harness.fetch_halt_report()?;
         let is_shown = report.votes.missing_operators.is_empty() && shows_symptom(&report, &correct, symptom);
-        Ok(is_shown.then_some(report))
+        Ok((is_shown && report.cause == Some(HaltCause::Dispute)).then_some(report))
     })?;
-    ensure!(report.cause == Some(HaltCause::Dispute), "the halt's cause is {:?}, expected a dispute", report.cause);
     ensure!(!report.remedies.is_empty(), "the halt report names no remedy");
     harness.log(format!("HALTED at height {}; the votes for height {}:", report.height, report.votes.height));
     log_results(harness, &report);
@@ -115,6 +115,20 @@ impl Halt {
             );
         }
         Ok(())
+    }
+
+    /// Like [`Self::resume_finality`], for a chain that has no load yet.
+    pub fn resume_idle_chain(
+        self,
+        harness: &mut Harness,
+        repair: impl FnOnce(&mut Harness) -> Result<()>,
+    ) -> Result<()> {
+        harness.check_halted_at(self.height)?;
+        repair(harness)?;
+        harness.wait_for_height(self.height + 1)?;
+        harness.log(format!("RESUMED: height {} is finalized", self.height + 1));
+        harness.load.set_resending_admitted(true);
+        self.check_next_block(harness)
     }
 
     /// Calls `repair`, waits for the backlog to drain, settles the load and records the recovery times.

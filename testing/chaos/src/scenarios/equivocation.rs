@@ -124,7 +124,7 @@ impl Attack {
     pub fn wait_for_evidence(&self, harness: &mut Harness) -> Result<Height> {
         let (height, evidence) =
             harness.wait_until("the evidence is on chain", harness.scale_timeout(60), |harness| {
-                let list = harness.runtime.block_on(harness.select_client()?.get_evidence())?;
+                let list = harness.read_from_chain(async |client| client.get_evidence().await)?;
                 Ok(list.evidence.into_iter().find_map(|entry| {
                     let is_match =
                         entry.offender == self.proposer && matches!(entry.evidence, Evidence::DoubleProposal { .. });
@@ -135,8 +135,7 @@ impl Attack {
         verify_evidence(&genesis.build_membership(), &ChainVerifier(genesis.compute_chain_id()), &evidence)
             .context("the recorded evidence does not verify")?;
         ensure!(evidence.get_slot() == (self.height, 0), "the evidence is for slot {:?}", evidence.get_slot());
-        let client = harness.select_client()?.with_min_height(height);
-        let membership = harness.runtime.block_on(client.get_membership())?.membership;
+        let membership = harness.read_from_chain(async |client| client.get_membership().await)?.membership;
         ensure!(membership.validators[usize::from(self.proposer)].is_jailed(), "the offender is not jailed");
         harness.log(format!("height {height} records the proof; validator {} no longer proposes", self.proposer));
         harness.record_measurement("evidence_delay_blocks", height - self.reveal_height);

@@ -15,7 +15,7 @@ pub const SCENARIO: Scenario = Scenario {
     name: "faulty-lane",
     description: "a lane has many small batches or duplicates; finality continues, and every block can be fetched",
     list_cases: || build_cases(&[OVERLONG_LANE, MANY_BATCHES, DUPLICATES, REPEATED_REQUESTS]),
-    plan_network: |case, _| {
+    plan_network: |_, _| {
         let mut plan = NetworkPlan::new(&[
             ("other", "flat", 57),
             ("returning", "flat", 5),
@@ -24,8 +24,6 @@ pub const SCENARIO: Scenario = Scenario {
             ("byzantine", "tree", 7),
         ]);
         (plan.parameters.block_interval_ms, plan.default_rate) = (200, 200);
-        // The duplicates are bodies of version 1 with references, which rule version 3 skips.
-        plan.rules.iter_mut().filter(|_| case == DUPLICATES).for_each(|rules| rules.version = 2);
         Ok(plan)
     },
     run,

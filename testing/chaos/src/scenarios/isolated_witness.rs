@@ -51,7 +51,7 @@ fn run(harness: &mut Harness, _: &str) -> Result<()> {
     restart_until_voting(harness, &[witness])?;
 
     let evidence = harness.wait_until("the evidence is on chain", harness.scale_timeout(30), |harness| {
-        let list = harness.runtime.block_on(harness.select_client()?.get_evidence())?.evidence.into_iter();
+        let list = harness.read_from_chain(async |client| client.get_evidence().await)?.evidence.into_iter();
         let mut recorded = list.filter(|entry| entry.recorded_height.is_some()).map(|entry| entry.evidence);
         Ok(recorded.find(|evidence| matches!(evidence, Evidence::DoubleProposal { .. })))
     })?;

@@ -89,6 +89,13 @@ fn run(harness: &mut Harness, case: &str) -> Result<()> {
         peak_bytes = sample_memory(harness, &halt, get_remaining(quarter))?.max(peak_bytes);
     }
 
+    let backlog_limit = harness.devnet.get_layout().load_config(0)?.replica.backlog_limit;
+    let expected_count = (harness.rate * duration.as_secs()).min(backlog_limit) * 3 / 4;
+    // A loaded machine needs longer to admit this many transfers.
+    harness.wait_until(&format!("the backlog reaches {expected_count}"), harness.scale_timeout(120), |harness| {
+        peak_bytes = sample_memory(harness, &halt, Duration::ZERO)?.max(peak_bytes);
+        Ok((harness.history.lock().get_backlog_count() >= expected_count).then_some(()))
+    })?;
     let results = harness.wait_until("the halt report lists a result", harness.scale_timeout(30), |harness| {
         Ok(Some(harness.fetch_halt_report()?.votes.results).filter(|results| !results.is_empty()))
     })?;
@@ -105,9 +112,6 @@ fn run(harness: &mut Harness, case: &str) -> Result<()> {
         MAX_MEMORY_BYTES.min(first_peak_bytes + MAX_GROWTH_BYTES + MAX_GROWTH_BYTES_PER_TRANSFER * backlog_count);
     ensure!(peak_bytes <= limit, "a node used {} MiB, expected at most {} MiB", peak_bytes / MIB, limit / MIB);
     ensure!(read_count > 0, "no read was answered during the halt");
-    let backlog_limit = harness.devnet.get_layout().load_config(0)?.replica.backlog_limit;
-    let expected_count = (harness.rate * duration.as_secs()).min(backlog_limit) * 3 / 4;
-    ensure!(backlog_count >= expected_count, "the backlog is {backlog_count}, expected at least {expected_count}");
     // A killed node may lose what it had admitted and not yet broadcast. Its clients send that again.
     let is_backlog_kept = case != "restarts" && refused_count == 0;
     halt.resume_finality(harness, is_backlog_kept, |harness| harness.swap_executors(&faulty, SwapTarget::Spread))

@@ -4,7 +4,6 @@ use std::fs;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use qledger_storage::DataDirectory;
 use qledger_types::{Height, ValidatorId};
 
 use super::outage::{LogReader, Restart, kill_nodes};
@@ -34,7 +33,7 @@ pub const SCENARIO: Scenario = Scenario {
 const LOST_LOG: &str = "lost-log";
 /// The others adopt the lock while their syncs stall, power fails again, and the locked validator stays down.
 const SECOND_POWER_LOSS: &str = "second-power-loss";
-/// Every disk loses its synced copy too, and the operators follow `docs/halt-runbook.md`.
+/// Every disk loses its synced copy too, and the operators follow `docs/operating/recovery.md`.
 const EVERY_COPY: &str = "every-copy";
 const SYNC_DELAY_MS: u64 = 300;
 const MAX_TRIGGER_ATTEMPTS: usize = 4;
@@ -54,11 +53,14 @@ fn run(harness: &mut Harness, case: &str) -> Result<()> {
     match case {
         LOST_LOG => fs::remove_dir_all(layout.get_data_dir(owner).join("batches"))?,
         SECOND_POWER_LOSS => lose_power_after_lock_adoption(harness, &all_nodes)?,
-        _ => abandon_locked_block(harness, &all_nodes, height)?,
+        _ => {}
     }
     let (absent, present): (Vec<_>, Vec<_>) =
         all_nodes.iter().partition(|node_index| case == SECOND_POWER_LOSS && **node_index == owner);
     start_nodes(harness, &present, None)?;
+    if case == EVERY_COPY {
+        abandon_locked_block(harness, height)?;
+    }
     harness.wait_until("finality resumes", harness.scale_timeout(60), |harness| {
         Ok((harness.get_height() > height).then_some(()))
     })?;
@@ -130,16 +132,10 @@ fn lose_power_after_lock_adoption(harness: &mut Harness, all_nodes: &[usize]) ->
     kill_nodes(harness, all_nodes)
 }
 
-/// Checks that the nodes halt instead of deciding another block, and then abandons it as the runbook says.
-fn abandon_locked_block(harness: &mut Harness, all_nodes: &[usize], height: Height) -> Result<()> {
-    start_nodes(harness, all_nodes, None)?;
+/// Checks that the nodes halt instead of deciding another block, and then restarts the chain below it.
+fn abandon_locked_block(harness: &mut Harness, height: Height) -> Result<()> {
     harness.wait_for_halt(None)?;
     harness.wait_while_checking(HALT_DURATION, |harness| harness.check_halted_at(height - 1))?;
-    kill_nodes(harness, all_nodes)?;
-    harness.log("finality is halted; abandoning the locked block on every validator");
-    for node_index in all_nodes {
-        let data_directory = harness.devnet.get_layout().get_data_dir(*node_index);
-        DataDirectory::open(&data_directory, harness.devnet.get_genesis().compute_chain_id())?.abandon_block(height)?;
-    }
-    Ok(())
+    harness.log("finality is halted; the operators sign a restart manifest");
+    harness.restart_chain()
 }

@@ -6,6 +6,7 @@ mod consecutive_bugs;
 mod copied_disks;
 mod crash_all;
 mod dead_proposer;
+mod disaster_recovery;
 mod dispute;
 mod duplicate_node;
 mod equivocation;
@@ -18,6 +19,7 @@ mod long_halt;
 mod lost_batches;
 mod lost_implementation;
 mod lying_sync;
+mod maintenance;
 mod majority_collusion;
 mod majority_divergence;
 mod majority_double_sign;
@@ -25,12 +27,13 @@ mod minority_divergence;
 mod outage;
 mod overload;
 mod retention;
+mod rule_bugs;
 mod shared_bug;
+mod signer_process;
 mod split_brain_reads;
 mod split_equivocation;
 mod stale_disk;
 mod standing_swap;
-mod version_2_bugs;
 mod withheld_batches;
 
 use anyhow::Result;
@@ -56,7 +59,8 @@ pub const SCENARIOS: &[Scenario] = &[
     minority_divergence::SCENARIO,
     consecutive_bugs::SCENARIO,
     shared_bug::SCENARIO,
-    version_2_bugs::SCENARIO,
+    rule_bugs::VERSION_2_SCENARIO,
+    rule_bugs::VERSION_4_SCENARIO,
     split_equivocation::SCENARIO,
     isolated_witness::SCENARIO,
     byzantine_collectors::SCENARIO,
@@ -65,6 +69,7 @@ pub const SCENARIOS: &[Scenario] = &[
     lost_implementation::SCENARIO,
     dead_proposer::SCENARIO,
     client_failover::SCENARIO,
+    maintenance::SCENARIO,
     withheld_batches::SCENARIO,
     faulty_lane::SCENARIO,
     linearizable_reads::SCENARIO,
@@ -73,8 +78,10 @@ pub const SCENARIOS: &[Scenario] = &[
     lost_batches::SCENARIO,
     stale_disk::SCENARIO,
     copied_disks::SCENARIO,
+    disaster_recovery::SCENARIO,
     duplicate_node::SCENARIO,
     faulty_nodes::SCENARIO,
+    faulty_nodes::seeded::SCENARIO,
     lying_sync::SCENARIO,
     full_disk::SCENARIO,
     retention::SCENARIO,

@@ -11,12 +11,14 @@ use qledger_bugs::RESERVED_ACCOUNT_COUNT;
 use qledger_client::RawClient;
 use qledger_load::keys::sign_bodies;
 use qledger_schema::{ErrorCode, Outcome, Refusal};
-use qledger_types::{Action, Hash, MAX_LIFETIME, PaymentId, PublicKey, Transaction, TransactionBody};
+use qledger_types::{Action, Hash, OrderId, PublicKey, Transaction, TransactionBody};
 
 use super::outage::{compute_percentile, convert_to_ms, find_longest_block_interval, read_metric};
 use super::{Scenario, build_cases};
 use crate::byzantine::Behavior;
-use crate::harness::{Harness, MAX_MEMORY_BYTES, NetworkPlan, encode_reference, read_anonymous_bytes};
+use crate::harness::{
+    Harness, MAX_MEMORY_BYTES, NetworkPlan, encode_reference, get_unix_time_ms, read_anonymous_bytes,
+};
 
 pub const SCENARIO: Scenario = Scenario {
     name: "overload",
@@ -47,7 +49,7 @@ enum Answer {
 
 fn sign_requests(harness: &Harness, transfer_count: usize) -> Result<Vec<Request>> {
     harness.load.set_rate(0);
-    let (height, lifetime) = (harness.get_height(), u16::try_from(MAX_LIFETIME / 2)?);
+    let created_ms = get_unix_time_ms();
     let first_index = harness.history.lock().submissions.len();
     let (chain_id, account_count) =
         (harness.devnet.get_genesis().compute_chain_id(), harness.options.accounts - RESERVED_ACCOUNT_COUNT);
@@ -55,8 +57,8 @@ fn sign_requests(harness: &Harness, transfer_count: usize) -> Result<Vec<Request
         let build_body = |offset| {
             let from = ((index * TRANSFERS_PER_REQUEST + offset) % account_count as usize) as u32;
             let action = Action::Transfer { to: (from + 1) % account_count, amount: 1 };
-            let id = PaymentId { from, reference: encode_reference(*index, offset) };
-            TransactionBody::new_unique(id, PublicKey::ZERO, action, height, lifetime)
+            let order = OrderId { from, reference: encode_reference(*index, offset), created_ms };
+            TransactionBody::from_order(order, PublicKey::ZERO, action)
         };
         sign_bodies(&chain_id, &Vec::from_iter((0..TRANSFERS_PER_REQUEST).map(build_body)))
     };
@@ -229,7 +231,7 @@ fn run(harness: &mut Harness, _case: &str) -> Result<()> {
     ensure!(nodes.iter().all(is_flooded), "a node received no invalid message from the flooding validator");
     ensure!(block_count > 0, "no block was finalized during the overload");
     ensure!(peak_bytes <= MAX_MEMORY_BYTES, "a node used {peak_bytes} bytes, expected at most {MAX_MEMORY_BYTES}");
-    ensure!(refusal_p99 <= MAX_REFUSAL_P99, "p99 of refusals is {refusal_p99:?}, expected at most {MAX_REFUSAL_P99:?}");
+    harness.check_speed_goal("p99 of refusals", refusal_p99, MAX_REFUSAL_P99)?;
     drop(readers);
     check_all_executed(harness, &nodes, &admitted)
 }

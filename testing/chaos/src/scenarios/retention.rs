@@ -50,8 +50,8 @@ fn run(harness: &mut Harness, _case: &str) -> Result<()> {
         harness.log(format!("{name}: {} bytes with retention, {} without", sizes[0], sizes[1]));
         harness.record_measurement(measurement, serde_json::json!({ "pruned": sizes[0], "complete": sizes[1] }));
     }
-    let code =
-        harness.runtime.block_on(harness.get_client(pruning).get_block(1)).err().and_then(|error| error.get_code());
+    let answer = harness.read_from_node(&harness.get_client(pruning), async |client| client.get_block(1).await);
+    let code = answer.err().and_then(|error| error.get_code());
     ensure!(code == Some(ErrorCode::HistoryUnavailable), "block 1 of the pruning node gave {code:?}");
     let outcomes = harness.resend_submission(0, pruning)?;
     let is_unknown = outcomes.iter().all(|outcome| *outcome == Outcome::Unknown);
@@ -72,8 +72,9 @@ fn run(harness: &mut Harness, _case: &str) -> Result<()> {
         })?;
         ensure!(actual == expected, "the archive has other transactions at height {height}");
     }
-    let missing_count = read_metric(harness, archive, "missing_blocks");
-    ensure!(missing_count == Some(0), "the archive reports {missing_count:?} missing blocks");
+    harness.wait_until("the archive reports no missing block", harness.scale_timeout(60), |harness| {
+        Ok(read_metric(harness, archive, "missing_blocks").filter(|missing_count| *missing_count == 0))
+    })?;
     harness.log(format!("the archive holds all {height} blocks {:.1?} after its start", restart.started_at.elapsed()));
     Ok(())
 }

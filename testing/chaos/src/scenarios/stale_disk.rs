@@ -111,7 +111,7 @@ fn damage_disk(harness: &Harness, node_index: usize, damage: Damage, served_heig
     };
     match damage {
         Damage::EmptyDisk => return erase_disk(harness, node_index).map(|()| 0),
-        // The old signing record is restored too, against the advice of docs/storage.md.
+        // The old signing record is restored too, against the advice of docs/operating/storage.md.
         Damage::OldBackup => {
             erase_disk(harness, node_index)?;
             fs::rename(get_backup_path(harness, node_index), &path)?;

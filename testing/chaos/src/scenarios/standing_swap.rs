@@ -36,7 +36,7 @@ fn run(harness: &mut Harness, case: &str) -> Result<()> {
     let (delay, limit) = (resumed_at.saturating_duration_since(disputed_at + SWAP_TIMEOUT), harness.scale_timeout(1));
     harness.log(format!("RESUMED: height {height} is finalized {delay:.2?} after the timeout"));
     harness.record_measurement("timeout_to_finality_ms", delay.as_millis() as u64);
-    ensure!(delay <= limit, "finality resumed {delay:?} after the timeout, expected at most {limit:?}");
+    harness.check_speed_goal("the time from the timeout to finality", delay, limit)?;
 
     let faulty = harness.devnet.list_nodes_of(case);
     harness.wait_for_statuses("they are live with another executor", &faulty, |status| {

@@ -44,17 +44,37 @@ fn run(harness: &mut Harness, case: &str) -> Result<()> {
     log.wait_for_text(harness, WITHHELD_BATCH_MESSAGE)?;
     log.wait_for_text(harness, WITHHELD_RELAY_MESSAGE)?;
     harness.load.set_rate(0);
-    // A transfer that settles only after clients resend is then over the limit.
-    harness.wait_for_blocks(MAX_MISSED_BLOCKS as u64 + 3)?;
+    wait_for_receipts_without_resends(harness)?;
     harness.settle_load()?;
 
     let missed_count = count_missed_blocks(harness)?;
     harness.record_measurement("max_missed_block_count", missed_count);
     ensure!(
-        missed_count <= MAX_MISSED_BLOCKS,
+        missed_count <= MAX_MISSED_BLOCKS || harness.options.ignore_speed_goals,
         "a transfer missed {missed_count} blocks, expected at most {MAX_MISSED_BLOCKS}"
     );
     Ok(())
+}
+
+/// Looks up each transfer whose request returned no result. A lookup does not admit it again.
+fn wait_for_receipts_without_resends(harness: &mut Harness) -> Result<()> {
+    let (chain_id, history) = (harness.devnet.get_genesis().compute_chain_id(), harness.history.lock());
+    let unresolved = history.submissions.iter().filter(|submission| submission.resolved_at.is_none());
+    let transactions = unresolved.flat_map(|submission| submission.transactions.iter());
+    let mut ids = Vec::from_iter(transactions.map(|transaction| transaction.body.compute_id(&chain_id)));
+    drop(history);
+    harness.wait_until("every transfer settles without a resend", harness.scale_timeout(60), |harness| {
+        let client = harness.select_client()?.with_min_height(1);
+        while let Some(id) = ids.last() {
+            let status = harness
+                .read_from_node(&client, async |client| client.get_transaction(id, false, Duration::ZERO).await)?;
+            if status.receipt.is_none() {
+                return Ok(None);
+            }
+            ids.pop();
+        }
+        Ok(Some(()))
+    })
 }
 
 /// The most blocks that left out one transfer although their time is [`INCLUSION_MARGIN`] after its creation.

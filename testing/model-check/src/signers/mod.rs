@@ -4,7 +4,7 @@
 //! a forged one. A signer may restart from its last synced record, or lose it. Two reductions keep the model small:
 //! a signer signs a timeout as soon as it enters a round, and a recovery query is answered and delivered in one step.
 
-mod process;
+pub(crate) mod process;
 
 use parking_lot::Mutex;
 use process::{ProcessId, ProcessTable};

@@ -9,6 +9,7 @@ use qledger_types::testing::{build_block, build_genesis};
 use qledger_types::*;
 
 use super::{ALL_HONEST, Answer, BYZANTINE, Members, NEXT_HEIGHT, Quorum, Step, Subject};
+use crate::hash_key::{HashKey, HashVerifier};
 
 /// Not 1, whose first rounds a signer's first recovery closes.
 const HEIGHT: Height = 2;
@@ -17,29 +18,6 @@ const ALL_GENUINE: Members = Members { genuine: ALL_HONEST, forged: 0 };
 const LOWEST_ANSWER: Answer = (HEIGHT - 1, 0, None, false);
 
 pub(super) type ProcessId = u32;
-
-/// Signs with a hash, which is much faster than Ed25519.
-#[derive(Debug)]
-struct HashKey(PublicKey);
-
-impl SigningKey for HashKey {
-    fn get_public_key(&self) -> PublicKey {
-        self.0
-    }
-
-    fn sign_message(&self, message: &[u8]) -> Result<Signature, KeyError> {
-        let hash = Hash::from_parts(HashTag::Leaf, &[&self.0.0, message]);
-        Ok(Signature(std::array::from_fn(|index| hash.0[index % 32])))
-    }
-}
-
-struct HashVerifier(Hash);
-
-impl SignatureVerifier for HashVerifier {
-    fn verify(&self, key: &PublicKey, domain: Domain, payload: &[u8], signature: &Signature) -> bool {
-        HashKey(*key).sign_message(&domain.build_message(&self.0, payload)) == Ok(*signature)
-    }
-}
 
 /// The signatures that a key has released, which no fault takes back.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash)]
@@ -251,7 +229,7 @@ impl ProcessTable {
 }
 
 /// A signer never reads the signatures of a certificate again once it has verified them.
-fn remove_signatures(mut record: SignerRecord) -> SignerRecord {
+pub(crate) fn remove_signatures(mut record: SignerRecord) -> SignerRecord {
     record.lock.iter_mut().for_each(|lock| lock.certificate.endorsements.clear());
     record.parent.iter_mut().for_each(|parent| Arc::make_mut(parent).certificate.endorsements.clear());
     record.round_certificate.iter_mut().for_each(|certificate| Arc::make_mut(certificate).exits.clear());
@@ -262,7 +240,7 @@ fn list_ids(members: Members) -> impl Iterator<Item = ValidatorId> {
     (0..BYZANTINE).filter(move |id| (members.genuine | members.forged) >> id & 1 == 1).chain([BYZANTINE])
 }
 
-fn build_vote((height, round): (Height, Round), phase: Phase, value: Value, validator: ValidatorId) -> Vote {
+pub(crate) fn build_vote((height, round): (Height, Round), phase: Phase, value: Value, validator: ValidatorId) -> Vote {
     let attested = ImplementationSet(0b1111);
     Vote { height, round, phase, choice: Choice::Value(value), validator, attested, declaration: None }
 }

@@ -5,16 +5,24 @@ import subprocess
 import tempfile
 from collections.abc import Sequence
 from pathlib import Path
+from random import Random
 
 from .. import protocol
+from .partial import convert_conversation
 from .replay import MismatchError, replay_conversation
 from .scenario import Scenario
 from .version2.scenario import Scenario as Version2Scenario
 from .version2.scenario import Version3Scenario
+from .version4.scenario import Scenario as Version4Scenario
 
 DEFAULT_TIMEOUT_SECONDS = 60.0
 DEFAULT_MAX_ACCOUNT_COUNT = 300_000
-SCENARIO_BY_VERSION: dict[int, type[Scenario]] = {1: Scenario, 2: Version2Scenario, 3: Version3Scenario}
+SCENARIO_BY_VERSION: dict[int, type[Scenario]] = {
+    1: Scenario,
+    2: Version2Scenario,
+    3: Version3Scenario,
+    4: Version4Scenario,
+}
 
 
 def is_version_refused(command: Sequence[str], version: int, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS) -> bool:
@@ -33,12 +41,15 @@ def run_seed(
     commands: Sequence[Sequence[str]],
     max_account_count: int = DEFAULT_MAX_ACCOUNT_COUNT,
     timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
+    is_partial: bool = False,
 ) -> int:
     """Replay the seed's conversations against every command. Return the request count, or raise MismatchError."""
     request_count = 0
     with tempfile.TemporaryDirectory(prefix="qledger-differential-") as checkpoint_directory:
         scenario = SCENARIO_BY_VERSION[rule_version](seed, Path(checkpoint_directory), max_account_count)
         for index, steps in enumerate(scenario.generate_conversations()):
+            if is_partial and not (steps := convert_conversation(steps, Random(f"{seed} {index}"))):
+                continue
             request_count += len(steps)
             for command in commands:
                 try:
@@ -47,6 +58,6 @@ def run_seed(
                     raise MismatchError(
                         f"seed {seed}, rule version {rule_version}, conversation {index}, {error}\n"
                         f"reproduce with: --first-seed {seed} --seeds 1 --max-accounts {max_account_count}"
-                        f" --rule-version {rule_version}"
+                        f" --rule-version {rule_version}{' --partial' * is_partial}"
                     ) from None
     return request_count

@@ -41,6 +41,7 @@ def parse_arguments() -> argparse.Namespace:
         choices=RULE_VERSIONS,
         help="test only this version, and require it (default: 1, and each later one that an executor accepts)",
     )
+    parser.add_argument("--partial", action="store_true", help="test rule version 4 on partial states (X12 to X17)")
     parser.add_argument(
         "--max-accounts",
         type=parse_positive_integer,
@@ -61,6 +62,8 @@ def parse_arguments() -> argparse.Namespace:
 
 def select_commands(arguments: argparse.Namespace) -> dict[int, list[list[str]]]:
     """Return the commands to test, by rule version."""
+    if arguments.partial:
+        return {4: arguments.commands}
     if arguments.rule_version:
         return {arguments.rule_version: arguments.commands}
     commands_by_version = {1: arguments.commands}
@@ -78,7 +81,9 @@ def run_differential(arguments: argparse.Namespace) -> None:
     request_counts = dict.fromkeys(commands_by_version, 0)
     for seed_count, seed in enumerate(itertools.count(arguments.first_seed), start=1):
         for version, commands in commands_by_version.items():
-            request_counts[version] += run_seed(seed, version, commands, arguments.max_accounts, arguments.timeout)
+            request_counts[version] += run_seed(
+                seed, version, commands, arguments.max_accounts, arguments.timeout, arguments.partial
+            )
         elapsed_seconds = time.monotonic() - start_time
         if seed_count == arguments.seeds or (arguments.seconds and elapsed_seconds >= arguments.seconds):
             break

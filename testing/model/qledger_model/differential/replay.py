@@ -14,14 +14,23 @@ from .. import protocol
 from ..records import CHANGE_LAYOUT, RECEIPT_LAYOUT, split_records
 from ..version2 import protocol as protocol2
 from ..version2.records import HOLD_CHANGE_SIZE
+from ..version4 import protocol as protocol4
+from ..version4.records import KEY_SIZE
 
 NAME_PATTERN = re.compile(rb"[a-z0-9-]{1,32}")
 OUTPUTS_HEADER_LAYOUTS = {
     protocol.EXECUTE: protocol.OUTPUTS_HEADER_LAYOUT,
     protocol.EXECUTE_2: protocol2.OUTPUTS_HEADER_LAYOUT,
     protocol.EXECUTE_3: protocol2.OUTPUTS_HEADER_LAYOUT,
+    protocol.EXECUTE_4: protocol4.OUTPUTS_HEADER_LAYOUT,
+    protocol.EXECUTE_PARTIAL: protocol4.OUTPUTS_HEADER_LAYOUT,
 }
-OUTPUT_RECORD_SIZES = {"receipt": RECEIPT_LAYOUT.size, "change": CHANGE_LAYOUT.size, "hold change": HOLD_CHANGE_SIZE}
+OUTPUT_RECORD_SIZES = {
+    "receipt": RECEIPT_LAYOUT.size,
+    "change": CHANGE_LAYOUT.size,
+    "hold change": HOLD_CHANGE_SIZE,
+    "sealed key": KEY_SIZE,
+}
 READ_SIZE = 1 << 16
 MAX_PRINTED_BYTES = 200
 

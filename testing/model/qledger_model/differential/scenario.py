@@ -21,9 +21,9 @@ from ..records import (
     encode_transaction_id,
 )
 from ..state import State
-from ..version2 import protocol as protocol2
-from ..version2.checkpoint import encode_checkpoint
-from ..version2.state import AnyState, UnspecifiedInputError
+from ..version2.state import UnspecifiedInputError
+from ..version4.checkpoint import encode_checkpoint
+from ..version4.state import AnyState
 from .replay import Step
 from .workload import BlockGenerator, choose_size, flip_random_bit, generate_account, generate_state
 
@@ -43,6 +43,9 @@ class Scenario:
 
     hello_version = 1
     first_unknown_type = protocol.APPLY_2
+    # Half of the bit flips hit these leading bytes of a request, and a third those of a checkpoint.
+    request_header_size = protocol.EXECUTE_HEADER_LAYOUT.size
+    checkpoint_padding_offset = 32
 
     def __init__(self, seed: int, checkpoint_directory: Path, max_account_count: int) -> None:
         self._seed = seed
@@ -113,7 +116,9 @@ class Scenario:
         self._steps.append(step)
         try:
             step.expected_reply = self._executor.handle_request(request_type, payload)
-        except UnspecifiedInputError as error:  # V25 allows any reply, so the conversation ends without this request.
+        except (
+            UnspecifiedInputError
+        ) as error:  # V25 and V50 allow any reply, so the conversation ends without this request.
             assert self._mutation_probability, f"{note}: only a mutation may cause this: {error}"
             self._steps.pop()
             raise ConversationEndedError from error
@@ -151,8 +156,7 @@ class Scenario:
             case 5 if request_type == protocol.HELLO:
                 return request_type, protocol.encode_hello(self._chain_id, random.choice((0, 1025, 2**32 - 1)))
             case 5 | 6 | 7 if payload:
-                layout = protocol.EXECUTE_HEADER_LAYOUT if self.hello_version == 1 else protocol2.EXECUTE_HEADER_LAYOUT
-                end = random.choice((min(len(payload), layout.size), len(payload)))
+                end = random.choice((min(len(payload), self.request_header_size), len(payload)))
                 return request_type, flip_random_bit(random, payload, 0, end)
             case _:
                 return request_type, payload + bytes(random.choice((1, 32, 52, 112)))
@@ -163,7 +167,7 @@ class Scenario:
         note = f"import, {len(state.accounts)} accounts, {len(state.window)} buckets"
         if random.random() < 2 * self._mutation_probability:
             note += ", mutated checkpoint"
-            padding_offset = 32 if self.hello_version == 1 else 56
+            padding_offset = self.checkpoint_padding_offset
             checkpoint = random.choice(
                 (
                     flip_random_bit(random, checkpoint, 0, padding_offset),

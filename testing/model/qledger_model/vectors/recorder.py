@@ -25,8 +25,8 @@ from ..records import (
     encode_transfer_target,
 )
 from ..state import State
-from ..version2.checkpoint import encode_checkpoint
-from ..version2.state import AnyState
+from ..version4.checkpoint import encode_checkpoint
+from ..version4.state import AnyState
 
 TIME_MS = 1_800_000_000_000
 SKIPPED = None

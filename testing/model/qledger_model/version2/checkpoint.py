@@ -48,7 +48,7 @@ def decode_checkpoint(encoded: bytes) -> AnyState:
     slots = [Slot(*fields) for fields in SLOT_LAYOUT.iter_unpack(reader.read_bytes(SLOT_LAYOUT.size * slot_count))]
     reader.check_end()
 
-    state = State(height, accounts, window, payments_after, payments, slots)
+    state = State(height, accounts, window, payments_after, payments, slots=slots)
     if supply != state.supply:  # V5
         raise InvalidInputError(f"checkpoint supply is {supply}, but its balances and holds sum to {state.supply}")
     state.check_certifiable()

@@ -17,7 +17,7 @@ from .records import (
     compute_payment_hash,
     is_expired,
 )
-from .state import State
+from .state import LedgerState, State
 
 # V14's first table.
 CHECKS_BY_KIND: dict[int, tuple[int, ...]] = {
@@ -42,7 +42,7 @@ CHECKS_BY_KIND: dict[int, tuple[int, ...]] = {
 class Transaction:
     """The terms that V14's conditions use. A property is defined once the earlier checks of the kind have passed."""
 
-    state: State
+    state: LedgerState
     settings: Settings
     time_ms: int
     body: Body
@@ -73,7 +73,7 @@ def is_unauthorized(tx: Transaction) -> bool:
     if body.kind in (Kind.FUND, Kind.DEFUND):
         return body.sender != settings.issuer or tx.sender.member != 0
     if body.kind == Kind.OPEN_MEMBER_ACCOUNT:
-        return not can_act_for_member(tx, body.value)
+        return not can_act_for_member(tx, body.member)
     return (
         not can_act_for_member(tx, tx.recipient.member)
         or body.recipient == settings.issuer
@@ -82,7 +82,7 @@ def is_unauthorized(tx: Transaction) -> bool:
 
 
 def is_account_quota_reached(tx: Transaction) -> bool:
-    return tx.state.opened_counts[tx.body.value] >= tx.settings.get_member(tx.body.value).account_quota
+    return tx.state.opened_counts[tx.body.member] >= tx.settings.get_member(tx.body.member).account_quota
 
 
 def is_hold_expired(tx: Transaction) -> bool:
@@ -106,7 +106,7 @@ CONDITIONS: dict[int, Callable[[Transaction], bool]] = {
     Status.UNUSABLE_KEY: lambda tx: not is_usable_key(tx.body.target),
     Status.DEBITS_FROZEN: lambda tx: tx.debited_account.attributes & DEBITS_FROZEN != 0,
     Status.CREDITS_FROZEN: lambda tx: tx.recipient.attributes & CREDITS_FROZEN != 0,
-    Status.UNKNOWN_MEMBER: lambda tx: not tx.settings.has_member(tx.body.value),
+    Status.UNKNOWN_MEMBER: lambda tx: not tx.settings.has_member(tx.body.member),
     Status.NOT_AUTHORIZED: is_unauthorized,
     Status.ACCOUNT_QUOTA: is_account_quota_reached,
     Status.HAS_MEMBER: lambda tx: tx.sender.member != 0,

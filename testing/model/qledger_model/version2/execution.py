@@ -1,8 +1,9 @@
 """Executing a block (V9 to V17, V28 to V30), its outputs (V19, V20) and their commitments (V21, V22)."""
 
+from abc import ABC, abstractmethod
 from collections.abc import Sequence
 from hashlib import sha256
-from typing import NamedTuple
+from typing import Generic, NamedTuple, TypeVar
 
 from ..commitments import commit_leaves, commit_records
 from ..execution import check_block
@@ -41,7 +42,9 @@ from .records import (
     encode_u32,
     is_expired,
 )
-from .state import State
+from .state import LedgerState, State
+
+AnyLedgerState = TypeVar("AnyLedgerState", bound=LedgerState)
 
 KINDS_WITHOUT_RECIPIENT = (Kind.ROTATE_KEY, Kind.CANCEL, Kind.JOIN_MEMBER, Kind.HOLD, Kind.VOID)  # V15
 
@@ -62,7 +65,7 @@ def execute_block(
     """V11. Execute a block of 112-byte `bodies`, mutating `state`."""
     check_block(state.height, height, len(bodies), MAX_BLOCK_TRANSACTIONS)
     check_settings(settings)
-    salt = sha256(b"\x09" + encode_u64(height) + state.compute_accounts_root()).digest()[:16]  # V20
+    salt = compute_salt(state)
 
     block = BlockExecution(state, chain_id, time_ms, settings)
     block.release_expired_holds()
@@ -71,10 +74,13 @@ def execute_block(
     state.height = height
     state.set_payments_after(max(state.payments_after, height - settings.max_lifetime))
 
-    changes = [Change(account_id, state.accounts[account_id]) for account_id in sorted(block.changed_account_ids)]
-    hold_changes = [HoldChange(index, state.slots[index]) for index in sorted(block.changed_slot_indexes)]
     summary = Summary(salt, state.supply, state.payments_after)
-    return BlockOutputs(height, block.receipts, changes, hold_changes, summary)
+    return BlockOutputs(height, block.receipts, block.list_changes(), block.list_hold_changes(), summary)
+
+
+def compute_salt(state: LedgerState) -> bytes:
+    """V20, for the block that follows `state`."""
+    return sha256(b"\x09" + encode_u64(state.height + 1) + state.compute_accounts_root()).digest()[:16]
 
 
 def check_settings(settings: Settings) -> None:
@@ -100,10 +106,12 @@ def find_group(bodies: Sequence[Body], start: int) -> Sequence[Body]:
     return legs if all(leg.group_hash == group_hash for leg in legs) else []
 
 
-class BlockExecution:
-    """Steps 1 and 2 of V11, for the block that follows `state`."""
+class LedgerExecution(ABC, Generic[AnyLedgerState]):
+    """Steps 1 and 2 of V11 and V39, for the block that follows `state`. A subclass has the rules of its windows."""
 
-    def __init__(self, state: State, chain_id: bytes, time_ms: int, settings: Settings) -> None:
+    kinds_without_recipient: tuple[int, ...] = KINDS_WITHOUT_RECIPIENT
+
+    def __init__(self, state: AnyLedgerState, chain_id: bytes, time_ms: int, settings: Settings) -> None:
         self.state = state
         self.chain_id = chain_id
         self.height = state.height + 1
@@ -113,37 +121,60 @@ class BlockExecution:
         self.changed_account_ids: set[int] = set()
         self.changed_slot_indexes: set[int] = set()
 
+    @abstractmethod
+    def is_skipped(self, body: Body) -> bool:
+        """The conditions that skip a well-formed body."""
+
+    @abstractmethod
+    def record_execution(self, body: Body) -> Status | None:
+        """Add `body` to the windows. Return the status that rejects it before V14, if any."""
+
+    @abstractmethod
+    def check_body(self, body: Body) -> Status | None:
+        """V14. Return the status that rejects `body`, if any."""
+
+    def list_changes(self) -> list[Change]:
+        return [Change(account_id, self.state.accounts[account_id]) for account_id in sorted(self.changed_account_ids)]
+
+    def list_hold_changes(self) -> list[HoldChange]:
+        return [HoldChange(index, self.state.slots[index]) for index in sorted(self.changed_slot_indexes)]
+
     def release_expired_holds(self) -> None:
         """V11, step 1."""
-        holds = self.state.list_holds()
+        holds = self.state.list_referenced_slots()
         expired = [(hold.expires_ms, index) for index, hold in holds if is_expired(hold.expires_ms, self.time_ms)]
         for _, index in sorted(expired)[:MAX_BLOCK_EXPIRIES]:
-            self.release_hold(index, ReleaseCause.EXPIRED)
+            self.expire_slot(index)
+
+    def expire_slot(self, slot_index: int) -> None:
+        self.release_hold(slot_index, ReleaseCause.EXPIRED)
 
     def process_bodies(self, bodies: Sequence[Body]) -> None:
         """V11, step 2."""
         index = 0
         while index < len(bodies):
-            if legs := find_group(bodies, index):
+            if legs := self.find_group(bodies, index):
                 self.process_group(legs)
                 index += len(legs)
             else:
                 self.process_body(bodies[index])
                 index += 1
 
+    def find_group(self, bodies: Sequence[Body], start: int) -> Sequence[Body]:
+        return find_group(bodies, start)
+
     def process_body(self, body: Body) -> None:
-        """V12 to V15."""
+        """V12 to V15, V40."""
         if body.is_malformed(self.settings.rule_version) or body.kind == Kind.LEG or self.is_skipped(body):
             return
-        rejection = self.record_execution(body) or check_transaction(self.state, self.settings, self.time_ms, body)
-        if rejection:
+        if rejection := self.record_execution(body) or self.check_body(body):
             self.receipts.append(self.build_receipt(body, rejection))
         else:
             self.settle_transaction(body)
 
     def process_group(self, legs: Sequence[Body]) -> None:
-        """V17."""
-        if any(self.is_skipped(leg) for leg in legs):  # Step 1
+        """V17, V44."""
+        if self.is_group_skipped(legs):  # Step 1
             return
         rejections = [self.record_execution(leg) for leg in legs]  # Step 2
         if not any(rejections):
@@ -152,15 +183,21 @@ class BlockExecution:
             for leg, rejection in zip(legs, rejections, strict=True):
                 self.receipts.append(self.build_receipt(leg, rejection or Status.GROUP_FAILED))
         else:
-            for leg in legs:
-                self.settle_transaction(leg)
+            self.settle_legs(legs)
+
+    def settle_legs(self, legs: Sequence[Body]) -> None:
+        for leg in legs:
+            self.settle_transaction(leg)
+
+    def is_group_skipped(self, legs: Sequence[Body]) -> bool:
+        return any(self.is_skipped(leg) for leg in legs)
 
     def check_legs(self, legs: Sequence[Body]) -> list[Status | None]:
         """V17, step 4, as a dry run that restores every balance. At most one leg gets a status."""
         rejections: list[Status | None] = [None] * len(legs)
         passed_legs = []
         for index, leg in enumerate(legs):
-            rejections[index] = check_transaction(self.state, self.settings, self.time_ms, leg)
+            rejections[index] = self.check_body(leg)
             if rejections[index]:
                 break
             self.move_amount(leg.sender, leg.recipient, leg.amount)
@@ -169,34 +206,6 @@ class BlockExecution:
             self.move_amount(leg.recipient, leg.sender, leg.amount)
         return rejections
 
-    def is_skipped(self, body: Body) -> bool:
-        """V12, conditions 2 to 5, or E7's and V28 for a body of version 1."""
-        height = self.height
-        if self.state.contains_hash(body.expiry_height, self.compute_hash(body)):
-            return True
-        if not body.is_unique:
-            if self.has_forbidden_reference(body):
-                return True
-            return body.expiry_height < height or body.expiry_height > height + MAX_LIFETIME - 1
-        return (
-            height <= body.unused_through
-            or body.expiry_height < height
-            or body.expiry_height > height + self.settings.max_lifetime - 1
-            or body.unused_through < self.state.payments_after
-        )
-
-    def has_forbidden_reference(self, body: Body) -> bool:
-        """V28, for a body of version 1."""
-        return self.settings.rule_version >= 3 and any(body.reference)
-
-    def record_execution(self, body: Body) -> Status | None:
-        """V13: add `body` to the windows. Return the status that rejects it, if any."""
-        self.state.append_hash(body.expiry_height, self.compute_hash(body))  # E8
-        rejection = check_sender(self.state, body)
-        if body.is_unique and not rejection:
-            self.state.append_payment(self.height, compute_payment_hash(body.sender, body.reference))
-        return rejection
-
     def settle_transaction(self, body: Body) -> None:
         """V15, and the settled receipt of V19."""
         recipient_id = self.apply_effect(body)
@@ -204,7 +213,7 @@ class BlockExecution:
         receipt = self.build_receipt(body, Status.SETTLED)._replace(
             recipient=recipient_id, sender_balance=sender.balance, sender_entry_count=sender.entry_count
         )
-        if body.kind not in KINDS_WITHOUT_RECIPIENT:
+        if body.kind not in self.kinds_without_recipient:
             recipient = self.increment_entry_count(recipient_id)
             receipt = receipt._replace(recipient_balance=recipient.balance, recipient_entry_count=recipient.entry_count)
         self.receipts.append(receipt)
@@ -217,7 +226,7 @@ class BlockExecution:
                 self.move_amount(sender_id, recipient_id, body.amount)
             case Kind.OPEN_ACCOUNT:
                 recipient_id = len(state.accounts)
-                state.write_account(recipient_id, Account(body.target, 0))
+                state.write_account(recipient_id, self.build_account(body, 0))
                 self.move_amount(sender_id, recipient_id, body.amount)
             case Kind.ROTATE_KEY:
                 state.write_account(sender_id, state.accounts[sender_id]._replace(key=body.target))
@@ -225,8 +234,8 @@ class BlockExecution:
                 pass
             case Kind.OPEN_MEMBER_ACCOUNT:
                 recipient_id = len(state.accounts)
-                attributes = body.value | OPENED_BY_MEMBER | ADMITTED
-                state.write_account(recipient_id, Account(body.target, 0, attributes=attributes))
+                attributes = body.member | OPENED_BY_MEMBER | ADMITTED
+                state.write_account(recipient_id, self.build_account(body, attributes))
             case Kind.JOIN_MEMBER:
                 set_bits = body.value | (ADMITTED if self.settings.is_member_account(body.value, sender_id) else 0)
                 self.update_attributes(sender_id, cleared_bits=OPENED_BY_MEMBER | ADMITTED, set_bits=set_bits)
@@ -240,7 +249,8 @@ class BlockExecution:
             case Kind.DEFUND:
                 self.add_to_balance(recipient_id, -body.amount)
             case Kind.HOLD:
-                self.create_hold(body)
+                self.add_to_balance(sender_id, -body.amount)
+                self.write_slot(state.find_free_slot(), self.build_hold(body))
             case Kind.POST:
                 slot_index = state.slot_indexes[sender_id, body.hold_reference]
                 recipient_id = self.release_hold(slot_index, ReleaseCause.POSTED).recipient
@@ -250,12 +260,12 @@ class BlockExecution:
                 recipient_id = self.release_hold(slot_index, ReleaseCause.VOIDED).recipient
         return recipient_id
 
-    def create_hold(self, body: Body) -> None:
-        """V15."""
+    def build_account(self, body: Body, attributes: int) -> Account:
+        return Account(body.target, 0, attributes=attributes)
+
+    def build_hold(self, body: Body) -> Slot:
         hold_pool = self.state.accounts[body.sender].hold_pool
-        hold = Slot(body.sender, body.recipient, body.reference, body.amount, body.expires_ms, hold_pool)
-        self.add_to_balance(body.sender, -body.amount)
-        self.write_slot(self.state.find_free_slot(), hold)
+        return Slot(body.sender, body.recipient, body.reference, body.amount, body.expires_ms, hold_pool)
 
     def release_hold(self, slot_index: int, cause: ReleaseCause) -> Slot:
         """V16, and the release receipt of V19. Return the hold."""
@@ -287,7 +297,7 @@ class BlockExecution:
             kind=body.kind,
             status=status,
             is_unique=body.is_unique,
-            detail=body.value if body.kind in KINDS_WITH_DETAIL else 0,
+            detail=body.value % 2**16 if body.kind in KINDS_WITH_DETAIL else 0,
             sender=body.sender,
             recipient=body.recipient,
             amount=body.amount,
@@ -321,6 +331,41 @@ class BlockExecution:
         self.changed_slot_indexes.add(slot_index)
 
 
+class BlockExecution(LedgerExecution[State]):
+    """The rules of versions 2 and 3."""
+
+    def is_skipped(self, body: Body) -> bool:
+        """V12, conditions 2 to 5, or E7's and V28 for a body of version 1."""
+        height = self.height
+        if self.state.contains_hash(body.expiry_height, self.compute_hash(body)):
+            return True
+        if not body.is_unique:
+            if self.has_forbidden_reference(body):
+                return True
+            return body.expiry_height < height or body.expiry_height > height + MAX_LIFETIME - 1
+        return (
+            height <= body.unused_through
+            or body.expiry_height < height
+            or body.expiry_height > height + self.settings.max_lifetime - 1
+            or body.unused_through < self.state.payments_after
+        )
+
+    def has_forbidden_reference(self, body: Body) -> bool:
+        """V28, for a body of version 1."""
+        return self.settings.rule_version >= 3 and any(body.reference)
+
+    def record_execution(self, body: Body) -> Status | None:
+        """V13: add `body` to the windows. Return the status that rejects it, if any."""
+        self.state.append_hash(body.expiry_height, self.compute_hash(body))  # E8
+        rejection = check_sender(self.state, body)
+        if body.is_unique and not rejection:
+            self.state.append_payment(self.height, compute_payment_hash(body.sender, body.reference))
+        return rejection
+
+    def check_body(self, body: Body) -> Status | None:
+        return check_transaction(self.state, self.settings, self.time_ms, body)
+
+
 def compute_receipts_root(salt: bytes, receipts: Sequence[Receipt]) -> bytes:
     """V22."""
     leaves = []
@@ -331,11 +376,15 @@ def compute_receipts_root(salt: bytes, receipts: Sequence[Receipt]) -> bytes:
     return commit_leaves(0x0E, len(receipts), leaves)
 
 
-def compute_write_set_digest(outputs: BlockOutputs) -> bytes:
+def compute_changes_digest(summary: bytes, changes: Sequence[Change], hold_changes: Sequence[HoldChange]) -> bytes:
     """V21."""
-    changes_root = commit_records(0x07, [change.encode() for change in outputs.changes], 8)
-    hold_changes_root = commit_records(0x07, [change.encode() for change in outputs.hold_changes], 8)
-    return sha256(b"\x0f" + outputs.summary.encode() + changes_root + hold_changes_root).digest()
+    changes_root = commit_records(0x07, [change.encode() for change in changes], 8)
+    hold_changes_root = commit_records(0x07, [change.encode() for change in hold_changes], 8)
+    return sha256(b"\x0f" + summary + changes_root + hold_changes_root).digest()
+
+
+def compute_write_set_digest(outputs: BlockOutputs) -> bytes:
+    return compute_changes_digest(outputs.summary.encode(), outputs.changes, outputs.hold_changes)
 
 
 def compute_execution_result(state: State, outputs: BlockOutputs) -> bytes:

@@ -4,7 +4,7 @@ import struct
 from collections.abc import Iterable
 from enum import IntEnum
 from hashlib import sha256
-from typing import NamedTuple
+from typing import NamedTuple, Self
 
 from .. import records as version1
 from ..records import BODY_LAYOUT, NO_ACCOUNT
@@ -28,7 +28,7 @@ ADMITTED = 1 << 15
 SLOT_LAYOUT = struct.Struct("<II16sQQH6s")
 HOLD_CHANGE_SIZE = 52
 PAYMENT_SIZE = 32
-RECEIPT_LAYOUT = struct.Struct("<32s16sBBBxH2xIIQQQQQ")
+RECEIPT_LAYOUT = struct.Struct("<32s16sBBBxHBxIIQQQQQ")
 SUMMARY_LAYOUT = struct.Struct("<16sQQ")
 
 
@@ -171,7 +171,7 @@ class Body(NamedTuple):
     target: bytes
 
     @classmethod
-    def decode(cls, encoded: bytes) -> "Body":
+    def decode(cls, encoded: bytes) -> Self:
         return cls._make(BODY_LAYOUT.unpack(encoded))
 
     def encode(self) -> bytes:
@@ -199,6 +199,11 @@ class Body(NamedTuple):
         return self.value if self.kind == Kind.REPLACE_KEY else NO_ACCOUNT
 
     @property
+    def member(self) -> int:
+        """Of an open member account or a join member."""
+        return self.value % 2**16
+
+    @property
     def expires_ms(self) -> int:
         return decode_integer(self.target[4:12])
 
@@ -221,7 +226,13 @@ class Body(NamedTuple):
     def is_malformed(self, rule_version: int = 2) -> bool:
         if self.version == 1:
             return version1.Body._make(self).is_malformed()  # E4
-        if self.version != 2 or self.kind not in BODY_FORMS:
+        if self.version != 2 or not 1 <= self.lifetime <= self.expiry_height:
+            return True
+        return self.has_malformed_action(rule_version)
+
+    def has_malformed_action(self, rule_version: int) -> bool:
+        """V7 and V29, for `kind`, `value` and `target`."""
+        if self.kind not in BODY_FORMS:
             return True
         value_range, target_size = BODY_FORMS[self.kind]
         if self.kind == Kind.FREEZE and rule_version >= 3:
@@ -229,8 +240,7 @@ class Body(NamedTuple):
         else:
             is_value_allowed = value_range.start <= self.value < value_range.stop
         return (
-            not 1 <= self.lifetime <= self.expiry_height
-            or not is_value_allowed
+            not is_value_allowed
             or any(self.target[target_size:])
             or (self.kind == Kind.LEG and not self.leg_index < self.leg_count <= MAX_GROUP_LEGS)
         )
@@ -289,9 +299,15 @@ class Receipt(NamedTuple):
     sender_entry_count: int = 0
     recipient_balance: int = 0
     recipient_entry_count: int = 0
+    asset: int = 0  # V61
+
+    @classmethod
+    def decode(cls, encoded: bytes) -> "Receipt":
+        fields = RECEIPT_LAYOUT.unpack(encoded)
+        return cls._make((*fields[:6], *fields[7:], fields[6]))
 
     def encode(self) -> bytes:
-        return RECEIPT_LAYOUT.pack(*self)
+        return RECEIPT_LAYOUT.pack(*self[:6], self.asset, *self[6:-1])
 
 
 class Change(NamedTuple):

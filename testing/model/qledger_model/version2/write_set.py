@@ -7,7 +7,7 @@ from .. import execution as version1
 from ..records import InvalidInputError, Status
 from .execution import BlockOutputs
 from .records import LIFETIME_LIMIT, MAX_HOLDS, Change, HoldChange, Payment, compute_payment_hash
-from .state import State
+from .state import LedgerState, State
 
 NON_CONSUMING_STATUSES = (Status.UNKNOWN_SENDER, Status.WRONG_KEY, Status.DUPLICATE)  # V20
 
@@ -44,19 +44,22 @@ def merge_write_sets(blocks: Sequence[BlockOutputs], version1_blocks: Sequence[v
     )
 
 
-def apply_write_set(state: State, write_set: WriteSet) -> None:
-    """Mutate `state`. After InvalidInputError, it may be partially updated."""
-    new_height, payments_after, changes, transaction_ids, payments, hold_changes = write_set
-    min_payment_height = state.height + 1
-    version1.apply_write_set(state, new_height, changes, transaction_ids, LIFETIME_LIMIT)  # Step 1
-
+def apply_hold_changes(state: LedgerState, hold_changes: Sequence[HoldChange]) -> None:
     min_index = 0
-    for index, slot in hold_changes:  # Step 2
+    for index, slot in hold_changes:
         max_index = min(len(state.slots), MAX_HOLDS - 1)
         if not min_index <= index <= max_index:
             raise InvalidInputError(f"slot index {index} is outside {min_index}..={max_index}")
         state.write_slot(index, slot)
         min_index = index + 1
+
+
+def apply_write_set(state: State, write_set: WriteSet) -> None:
+    """Mutate `state`. After InvalidInputError, it may be partially updated."""
+    new_height, payments_after, changes, transaction_ids, payments, hold_changes = write_set
+    min_payment_height = state.height + 1
+    version1.apply_write_set(state, new_height, changes, transaction_ids, LIFETIME_LIMIT)  # Step 1
+    apply_hold_changes(state, hold_changes)  # Step 2
 
     if not state.payments_after <= payments_after <= new_height:  # Step 3
         raise InvalidInputError(f"payments_after {payments_after} is outside {state.payments_after}..={new_height}")

@@ -8,7 +8,9 @@ use qledger_execution::{ExecutorProcess, Program};
 use qledger_quorum::verify_finality;
 use qledger_registry::{build_tip, check_block};
 use qledger_state::{BlockInput, CertifiedState};
-use qledger_types::{Batch, Block, ChainTip, ChainVerifier, FinalizedBlock, Hash, LaneTip, Registry, SignatureLibrary};
+use qledger_types::{
+    Batch, Block, ChainTip, ChainVerifier, FinalizedBlock, Hash, LaneTip, Registry, SignatureLibrary, SupplyRecord,
+};
 use rayon::prelude::*;
 
 pub struct Audit {
@@ -45,6 +47,16 @@ impl Audit {
         Ok(Self { verifier, executor, tip, state, signature_count: 0, settled_count: 0, rejected_count: 0 })
     }
 
+    /// The code and the supply of each asset from 1 on.
+    pub fn list_other_supplies(&self) -> Vec<(String, u64)> {
+        let read_supply = |id| {
+            let (_, table, slot_indexes) = self.state.find_slots(&[SupplyRecord::build_slot_id(id)]);
+            Some(table.get_slot(slot_indexes[0]? as usize)?.get_supply()?.supply)
+        };
+        let assets = self.tip.registry.membership.rules.iter().flat_map(|rules| (0..).zip(&rules.assets).skip(1));
+        assets.map(|(id, asset)| (asset.code.clone(), read_supply(id).unwrap_or(0))).collect()
+    }
+
     pub fn check_block(&mut self, finalized: FinalizedBlock, batches: &[Arc<Batch>]) -> Result<()> {
         let FinalizedBlock { block, certificate, outputs: stored_outputs, .. } = finalized;
         verify_finality(&self.tip.registry.membership, &self.verifier, &block.header, &certificate)?;
@@ -53,7 +65,8 @@ impl Audit {
         batches.par_iter().try_for_each(|batch| check_signatures(&self.verifier, batch))?;
 
         let transactions: Vec<_> = batches.iter().map(|batch| batch.get_transactions()).collect();
-        let settings = self.tip.registry.membership.build_block_settings();
+        let settings = self.tip.build_block_settings(block.header.time_ms, block.body.records_restart());
+        self.executor.set_largest_bucket_count(self.state.count_largest_bucket());
         let (result, _) = self.executor.execute_block(
             block.header.height,
             block.header.time_ms,

@@ -31,6 +31,9 @@ pub struct RangeReport {
     pub settled_count: usize,
     pub rejected_count: usize,
     pub supply: u128,
+    /// The code and the supply of each asset from 1 on. Empty once it is loaded from the file.
+    #[borsh(skip)]
+    pub other_supplies: Vec<(String, u64)>,
     pub account_count: u64,
     /// False once it is loaded from the file.
     #[borsh(skip)]
@@ -54,7 +57,8 @@ impl RangeReport {
             signature_count: audit.signature_count,
             settled_count: audit.settled_count,
             rejected_count: audit.rejected_count,
-            supply: audit.state.compute_supply()?,
+            supply: audit.state.get_supply(),
+            other_supplies: audit.list_other_supplies(),
             account_count: audit.state.get_summary().account_count,
             is_of_this_run: true,
         })

@@ -6,8 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use qledger_archive::{ArchiveConfig, ArchiveListing};
-use qledger_registry::build_tip;
-use qledger_storage::{Archive, Head};
+use qledger_storage::Archive;
 use qledger_types::{Batch, CertifiedHeader, ChainTip, FinalizedBlock, Hash, Header, Height, TrustedHeader};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -42,20 +41,23 @@ pub fn describe_location(path: &Path) -> Result<String> {
     Ok(canonical.display().to_string())
 }
 
+/// The store that `path` is or configures. `None` for a data directory.
+pub fn find_store_config(path: &Path, chain_id: Hash) -> Result<Option<ArchiveConfig>> {
+    if path.is_file() {
+        return load_store_config(path)
+            .map(Some)
+            .with_context(|| format!("cannot load archive_store from {}", path.display()));
+    }
+    let is_store = path.join(chain_id.to_string()).is_dir();
+    Ok(is_store.then(|| ArchiveConfig { directory: Some(path.into()), ..ArchiveConfig::default() }))
+}
+
 impl Source {
     pub fn open(path: &Path, chain_id: Hash) -> Result<Self> {
-        let config = if path.is_file() {
-            load_store_config(path).with_context(|| format!("cannot load archive_store from {}", path.display()))?
-        } else if path.join(chain_id.to_string()).is_dir() {
-            ArchiveConfig { directory: Some(path.into()), ..ArchiveConfig::default() }
-        } else {
-            return Ok(Self::DataDirectory {
-                archive: Archive::open(path, chain_id)?.into(),
-                path: path.into(),
-                chain_id,
-            });
-        };
-        Ok(Self::Store(ArchiveListing::open(&config, chain_id)?.into()))
+        Ok(match find_store_config(path, chain_id)? {
+            Some(config) => Self::Store(ArchiveListing::open(&config, chain_id)?.into()),
+            None => Self::DataDirectory { archive: Archive::open(path, chain_id)?.into(), path: path.into(), chain_id },
+        })
     }
 
     pub fn find_last_height(&self) -> Result<Option<Height>> {
@@ -78,15 +80,10 @@ impl Source {
     /// checkpoint is damaged, or of another branch.
     pub fn download_checkpoint(&mut self, height: Height, path: &Path) -> Result<Option<ChainTip>> {
         let Self::Store(listing) = self else { bail!("a data directory has no archived checkpoint") };
-        let Some(Head { tip, certified }) = listing.download_checkpoint(height, path)? else { return Ok(None) };
-        let is_consistent = certified.is_some_and(|CertifiedHeader { header, certificate }| {
-            header.height == height
-                && *tip == build_tip(&header, certificate.value.result, tip.registry.clone())
-                && tip.registry.membership.compute_hash() == header.next_membership_hash
-                && tip.registry.progress.compute_hash() == header.next_progress_hash
-        });
+        let Some(head) = listing.download_checkpoint(height, path)? else { return Ok(None) };
+        let is_consistent = head.tip.height == height && head.is_consistent();
         ensure!(is_consistent, "the audit FAILED at height {height}: the checkpoint does not match its header");
-        Ok(Some(Arc::unwrap_or_clone(tip)))
+        Ok(Some(Arc::unwrap_or_clone(head.tip)))
     }
 
     pub fn read_header(&mut self, height: Height) -> Result<Option<Header>> {

@@ -67,6 +67,9 @@ fn print_outputs(names: [&str; 2], executions: [&Execution; 2]) {
     if let Some(index) = left.find_differing_receipt(right) {
         print_pair(format!("first receipt: index {index}"), receipts.map(|list| list.get(index).map(describe_receipt)));
     }
+    if (left.get_floor_ms(), left.get_seal()) != (right.get_floor_ms(), right.get_seal()) {
+        print_pair("floor and sealed keys".into(), [(left, right), (right, left)].map(describe_seal));
+    }
     let changes: [BTreeMap<_, _>; 2] = [left, right]
         .map(|outputs| outputs.get_changes().iter().map(|change| (change.id.get(), change.account)).collect());
     match &left.find_differing_account(right) {
@@ -75,7 +78,7 @@ fn print_outputs(names: [&str; 2], executions: [&Execution; 2]) {
         }
         None if left == right => print_line!(
             "  Their receipts and changed accounts are equal. Only the state roots differ, so the fault is in the \
-             Merkle tree, the replay window or an account that is not reported as changed."
+             Merkle tree, the window or an account that is not reported as changed."
         ),
         None => print_line!("  Their changed accounts are equal."),
     }
@@ -88,6 +91,14 @@ fn describe_receipt(receipt: &Receipt) -> String {
          balance {to_balance}, entry count {to_entry_count}",
         receipt.get_rejection_reason().unwrap_or("settled")
     )
+}
+
+fn describe_seal((outputs, other): (&Outputs, &Outputs)) -> Option<String> {
+    let (floor_ms, seal) = outputs.get_floor_ms().zip(outputs.get_seal())?;
+    let other_keys = other.get_seal().map_or(&[][..], |seal| &seal.keys);
+    let differing = seal.keys.iter().enumerate().find(|(index, key)| other_keys.get(*index) != Some(key));
+    let detail = differing.map(|(index, key)| format!("; key {index} is {key}")).unwrap_or_default();
+    Some(format!("floor_ms {floor_ms}; {} keys from {} to {}{detail}", seal.keys.len(), seal.start, seal.end))
 }
 
 fn describe_account(account: &Account) -> String {

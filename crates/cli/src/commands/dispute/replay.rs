@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use qledger_execution::{ExecutorProcess, Program};
 use qledger_node::admin::{ADMIN_VERSION, DisputeExport};
-use qledger_types::{ExecutionResult, Outputs, Records, Transaction};
+use qledger_types::{ExecutionResult, IdHash, Outputs, Records, Transaction};
 
 use crate::files::{check_version, read_json};
 
@@ -55,6 +55,8 @@ impl<'a> Replayer<'a> {
         let checkpoint_path = directory.join(&export.checkpoint_path);
         let mut process = ExecutorProcess::start(self.program, &export.chain_id, THREAD_COUNT, Some(&checkpoint_path))?;
         let mut root = process.import_checkpoint(&checkpoint_path)?;
+        // The export does not state its buckets' sizes, so the checkpoint's length bounds them.
+        process.set_largest_bucket_count(checkpoint_path.metadata()?.len() / size_of::<IdHash>() as u64);
         for (index, path) in export.write_set_paths.iter().enumerate() {
             let rule_version = export.write_set_versions.get(index).copied().unwrap_or(1);
             root = process.apply_encoded_write_set(rule_version, &read_file(&directory.join(path))?)?;

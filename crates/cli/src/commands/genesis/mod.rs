@@ -136,7 +136,7 @@ fn verify_genesis(arguments: &VerifyArguments) -> Result<()> {
     let genesis = read_genesis(&arguments.genesis)?;
     check_distinct(&genesis.validators)?;
     ensure!(
-        genesis.rules.iter().all(|rules| rules.issuer.is_none() && rules.members.is_empty()),
+        genesis.rules.iter().all(|rules| rules.issuer.is_none() && rules.members.is_empty() && rules.assets.is_empty()),
         "the genesis names an issuer or a member, which `genesis assemble` never writes; each needs an approved change"
     );
     for entry in &genesis.validators {

@@ -4,10 +4,10 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use qledger_registry::check_operation_keys;
-use qledger_types::{ChangeAction, Hash, Operation, ValidatorEntry};
+use qledger_types::{ChangeAction, Hash, Operation, StagedAction, StagedStatus, ValidatorEntry};
 use serde::{Deserialize, Serialize};
 
-use super::rules::{describe_authority, describe_member, describe_settings};
+use super::rules::{describe_asset, describe_authority, describe_member, describe_settings};
 use crate::commands::quorum::format_policy;
 use crate::files::{check_chain_id, check_version, read_json};
 use crate::output_file::OutputFile;
@@ -51,6 +51,17 @@ pub fn read_operation(path: &Path, expected_chain_id: Hash) -> Result<Operation>
     Ok(operation)
 }
 
+pub fn describe_staged(status: &StagedStatus, implementations: &[String]) -> String {
+    let action = match &status.action {
+        StagedAction::Change(change) => describe_action(&change.action, implementations),
+        StagedAction::Rotation(rotation) => format!("give validator {} key {}", rotation.validator, rotation.key),
+    };
+    format!(
+        "Staged: {action}\nIt takes effect once a quorum of the new membership is ready. Not ready: {:?}",
+        status.unready_names
+    )
+}
+
 /// Shows every signed field. Texts are quoted, because they come from another operator.
 pub fn describe_action(action: &ChangeAction, implementations: &[String]) -> String {
     match action {
@@ -85,6 +96,14 @@ pub fn describe_action(action: &ChangeAction, implementations: &[String]) -> Str
         ChangeAction::SetRules(settings) => format!("run {}", describe_settings(settings)),
         ChangeAction::SetMember { id, member } => format!("set member {id} to {}", describe_member(member)),
         ChangeAction::SetIssuer(account) => format!("let {} act for the issuer", describe_authority(*account)),
+        ChangeAction::SetAsset { id: 0, asset } => {
+            format!("name the asset of the existing accounts {}", describe_asset(asset))
+        }
+        ChangeAction::SetAsset { id, asset } => format!("set asset {id} to {}", describe_asset(asset)),
+        ChangeAction::SetPerimeter { is_closed: true } => {
+            "close the perimeter: accounts that no member has admitted then neither pay nor receive".into()
+        }
+        ChangeAction::SetPerimeter { is_closed: false } => "open the perimeter to all accounts".into(),
         ChangeAction::ReplaceOperatorKey { old_key, new_key } => {
             format!("replace operator key {old_key} with {new_key}")
         }

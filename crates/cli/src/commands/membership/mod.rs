@@ -23,8 +23,8 @@ use qledger_types::{
     Signable, ValidatorId,
 };
 
-use self::file::{describe_action, read_operation, write_operation};
-use self::rules::{MemberArguments, RuleArguments, print_rules};
+use self::file::{describe_action, describe_staged, read_operation, write_operation};
+use self::rules::{AssetArguments, MemberArguments, RuleArguments, print_rules};
 use super::genesis::check_distinct;
 use super::genesis::entry::read_entry;
 use super::key::parse_public_key;
@@ -47,7 +47,7 @@ pub enum Command {
     /// Write a change for the operators to approve, and show its effect on the quorum rule
     #[command(subcommand)]
     Propose(Proposal),
-    /// Add an operator's signature to a change, unless it would halt the chain or names an unusable account
+    /// Add an operator's signature to a change, unless it names an unusable account
     Approve {
         file: PathBuf,
         #[arg(long, value_name = "FILE")]
@@ -142,6 +142,20 @@ pub enum Proposal {
         #[command(flatten)]
         destination: Destination,
     },
+    /// Register an asset, or change its issuer. The first one names the asset of the existing accounts
+    Asset {
+        #[command(flatten)]
+        asset: AssetArguments,
+        #[command(flatten)]
+        destination: Destination,
+    },
+    /// Let only the accounts that a member has admitted pay and receive, or again all accounts
+    Perimeter {
+        #[arg(value_parser = ["closed", "open"])]
+        state: String,
+        #[command(flatten)]
+        destination: Destination,
+    },
     /// Replace the operator key of a validator, and of all others that share it
     OperatorKey {
         validator: ValidatorId,
@@ -157,7 +171,9 @@ pub fn run_command(command: Command) -> Result<ExitCode> {
     match command {
         Command::List { json: true, network } => print_json(&fetch_membership(&network)?.1)?,
         Command::List { json: false, network } => {
-            print_membership(&fetch_membership(&network)?.1);
+            let (_, membership) = fetch_membership(&network)?;
+            print_membership(&membership);
+            print_staged_actions(&network, &membership)?;
             print_consensus_version(&network)?;
         }
         Command::Propose(proposal) => return propose_change(&proposal),
@@ -214,6 +230,21 @@ fn print_consensus_version(network: &NetworkArguments) -> Result<()> {
     Ok(())
 }
 
+/// They are no part of the membership, so the first node that answers states them, without a proof.
+fn print_staged_actions(network: &NetworkArguments, membership: &Membership) -> Result<()> {
+    let nodes = network.build_raw_clients()?;
+    let requests = nodes.iter().map(|node| Box::pin(node.get_readiness()));
+    match run_async(async { Ok(tokio::time::timeout(STATUS_TIMEOUT, select_ok(requests)).await??.0) }) {
+        Ok(view) => {
+            for status in &view.staged {
+                print_line!("{}", describe_staged(status, &membership.implementations));
+            }
+        }
+        Err(_) => print_line!("No node reports whether a change is staged."),
+    }
+    Ok(())
+}
+
 fn print_membership(membership: &Membership) {
     let (parameters, total_stake) = (&membership.parameters, membership.sum_stake());
     let (epoch, interval_ms) = (membership.epoch, parameters.block_interval_ms);
@@ -243,6 +274,8 @@ fn propose_change(proposal: &Proposal) -> Result<ExitCode> {
     | Proposal::Rules { destination, .. }
     | Proposal::Member { destination, .. }
     | Proposal::Issuer { destination, .. }
+    | Proposal::Asset { destination, .. }
+    | Proposal::Perimeter { destination, .. }
     | Proposal::OperatorKey { destination, .. }
     | Proposal::Implementation { destination, .. }) = proposal;
     let (genesis, membership) = fetch_membership(&destination.network)?;
@@ -262,6 +295,8 @@ fn propose_change(proposal: &Proposal) -> Result<ExitCode> {
         Proposal::Rules { rules, .. } => ChangeAction::SetRules(rules.build_settings(&membership)),
         Proposal::Member { member, .. } => member.build_action(&membership)?,
         Proposal::Issuer { account, .. } => ChangeAction::SetIssuer(*account),
+        Proposal::Asset { asset, .. } => asset.build_action(&membership)?,
+        Proposal::Perimeter { state, .. } => ChangeAction::SetPerimeter { is_closed: state == "closed" },
         Proposal::OperatorKey { validator, new_key, .. } => {
             let current =
                 membership.get_active(*validator).with_context(|| format!("validator {validator} is not active"))?;

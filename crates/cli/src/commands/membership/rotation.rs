@@ -7,11 +7,10 @@ use qledger_node::key_file::open_key;
 use qledger_registry::{OperationError, apply_operation, requires_key_proof};
 use qledger_types::{ChainVerifier, Hash, Membership, Operation, PublicKey, Rotation, Signable, Signed, ValidatorId};
 
-use super::checks::{fetch_ready_nodes, print_rotation_pause};
 use super::file::{read_operation, write_operation};
 use super::{Destination, fetch_membership};
 use crate::commands::key::parse_public_key;
-use crate::connection::{NetworkArguments, run_async};
+use crate::connection::NetworkArguments;
 use crate::output::print_line;
 
 #[derive(Clone)]
@@ -76,10 +75,6 @@ pub fn sign_rotation(arguments: RotateArguments) -> Result<()> {
     let chain_id = genesis.compute_chain_id();
     let rotation = Rotation { validator, sequence: current.rotation_count + 1, key, address };
     let rotation = rotation.try_sign(&chain_id, &open_key(&operator_key)?)?;
-    // `submit` repeats this check.
-    if let Ok(ready_nodes) = run_async(fetch_ready_nodes(&destination.network, &membership)) {
-        print_rotation_pause(&membership, &rotation, &ready_nodes);
-    }
     let operation = match validator_key.and_then(|key| key.location).filter(|_| requires_key_proof(&membership)) {
         Some(location) => add_key_proof(rotation, &chain_id, &location)?,
         None => Operation::Rotation(rotation),

@@ -1,4 +1,4 @@
-//! Merges approvals, gives an operation to a node, and waits until a block records it.
+//! Merges approvals, gives an operation to a node, and waits until it is in effect.
 
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -8,16 +8,20 @@ use anyhow::{Context, Result, bail, ensure};
 use qledger_devnet::{Layout, Manifest};
 use qledger_node::Config;
 use qledger_node::admin::{AdminClient, AdminStatus};
-use qledger_registry::is_finality_paused_by_rotation;
+use qledger_node::key_file::open_key;
 use qledger_schema::NodeState;
-use qledger_types::{ApprovedChange, Change, ChangeAction, Hash, Membership, Operation, Rotation};
+use qledger_types::{
+    ApprovedChange, Change, ChangeAction, Hash, ImplementationSet, Membership, Operation, Readiness, Signable,
+    SigningKey, StagedAction, StagedStatus,
+};
 
-use super::checks::print_rotation_pause;
-use super::file::read_operation;
+use super::file::{describe_staged, read_operation};
 use super::sign_approval;
 use crate::output::{UNKNOWN_OUTCOME_STATUS, print_line, print_progress};
 
 const DEFAULT_TIMEOUT_SECONDS: u32 = 60;
+/// An activation usually takes two blocks, so a longer wait is explained.
+const NOTICE_DELAY: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
@@ -28,7 +32,11 @@ pub struct Arguments {
     /// The configuration of a node that runs on this machine
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
-    /// How long to wait for a block to record it, in seconds
+    /// Sign a rotation's readiness with its new key, instead of a node that runs with it. If the quorum needs that
+    /// validator, finality then pauses until its node restarts with the key
+    #[arg(long, value_name = "FILE")]
+    validator_key: Option<PathBuf>,
+    /// How long to wait for it to take effect, in seconds
     #[arg(long, value_name = "SECONDS", default_value_t = DEFAULT_TIMEOUT_SECONDS)]
     timeout: u32,
 }
@@ -36,7 +44,15 @@ pub struct Arguments {
 pub fn submit_operation(arguments: &Arguments) -> Result<ExitCode> {
     let admin = AdminClient::new(Config::load(&arguments.config)?.data_dir);
     let operation = merge_files(&arguments.files, admin.get_status()?.chain_id)?;
-    record_operation(&admin, operation, arguments.timeout)
+    let new_key = arguments.validator_key.as_deref().map(open_key).transpose()?;
+    if let Some(key) = &new_key {
+        let (action, key) = (StagedAction::from_operation(&operation), key.get_public_key());
+        ensure!(
+            matches!(action, Some(StagedAction::Rotation(rotation)) if rotation.key == key),
+            "--validator-key holds key {key}, expected the new key of a rotation"
+        );
+    }
+    record_operation(&admin, operation, new_key.as_deref(), arguments.timeout)
 }
 
 /// Signs `change` with every operator key of a devnet, and gives it to the first node that answers.
@@ -52,10 +68,15 @@ pub fn record_on_devnet(directory: &Path, chain_id: &Hash, change: Change) -> Re
     let admin = (nodes.into_iter().map(|node| AdminClient::new(node.data_dir)))
         .find(|admin| admin.get_status().is_ok())
         .with_context(|| format!("no node of {} is running", directory.display()))?;
-    record_operation(&admin, Operation::Change(ApprovedChange { change, approvals }), DEFAULT_TIMEOUT_SECONDS)
+    record_operation(&admin, Operation::Change(ApprovedChange { change, approvals }), None, DEFAULT_TIMEOUT_SECONDS)
 }
 
-fn record_operation(admin: &AdminClient, mut operation: Operation, timeout_seconds: u32) -> Result<ExitCode> {
+fn record_operation(
+    admin: &AdminClient,
+    mut operation: Operation,
+    new_key: Option<&dyn SigningKey>,
+    timeout_seconds: u32,
+) -> Result<ExitCode> {
     let mut status = admin.get_status()?;
     let deadline = Instant::now() + Duration::from_secs(timeout_seconds.into());
     // A node that is catching up would check the operation against an old membership.
@@ -66,19 +87,39 @@ fn record_operation(admin: &AdminClient, mut operation: Operation, timeout_secon
     }
     if !is_sequence_used(&status.membership, &operation) {
         remove_foreign_approvals(&status.membership, &mut operation);
-        if let Operation::Rotation(rotation) | Operation::ProvedRotation { rotation, .. } = &operation {
-            status = wait_for_successor(admin, status, rotation, deadline)?;
-            print_rotation_pause(&status.membership, rotation, &status.ready_nodes);
+        if let Err(error) = admin.submit_operation(operation.clone()) {
+            // A block may have recorded an earlier submission since `status` was read.
+            status = admin.get_status()?;
+            if !is_sequence_used(&status.membership, &operation) {
+                return Err(error);
+            }
         }
-        admin.submit_operation(operation.clone())?;
     }
-    while !is_sequence_used(&status.membership, &operation) {
+    let action =
+        StagedAction::from_operation(&operation).context("the operation is neither a change nor a rotation")?;
+    let mut notice_time = Some(Instant::now() + NOTICE_DELAY);
+    loop {
+        let staged = status.staged.iter().find(|staged| staged.action == action);
+        if staged.is_none() && is_sequence_used(&status.membership, &operation) {
+            break;
+        }
         if Instant::now() >= deadline {
-            print_progress!(
-                "outcome unknown: no block has recorded it yet. It stays pending, also while a validator that it needs is \
-                 down; submitting again is safe"
-            );
+            print_unfinished(staged, &status.membership);
             return Ok(UNKNOWN_OUTCOME_STATUS.into());
+        }
+        if staged.is_some() && notice_time.take_if(|time| Instant::now() >= *time).is_some() {
+            print_unfinished(staged, &status.membership);
+        }
+        if let Some(key) = new_key.filter(|_| staged.is_some()) {
+            let (action_hash, attested) = (action.compute_hash(), ImplementationSet(u8::MAX));
+            let readiness = Readiness {
+                key: key.get_public_key(),
+                action_hash,
+                height: status.height,
+                declaration: None,
+                attested,
+            };
+            admin.submit_operation(readiness.try_sign(&status.chain_id, key)?.into())?;
         }
         std::thread::sleep(POLL_INTERVAL);
         status = admin.get_status()?;
@@ -93,28 +134,19 @@ fn record_operation(admin: &AdminClient, mut operation: Operation, timeout_secon
     Ok(ExitCode::SUCCESS)
 }
 
-/// Waits while the quorum needs a node that runs with the new key and is not ready. As an observer, its signer recovers
-/// while blocks are finalized. As a needed validator, it would wait for every other validator, or for a rejoin.
-fn wait_for_successor(
-    admin: &AdminClient,
-    mut status: AdminStatus,
-    rotation: &Rotation,
-    deadline: Instant,
-) -> Result<AdminStatus> {
-    while (status.key == rotation.key || status.connected_observers.contains(&rotation.key))
-        && is_finality_paused_by_rotation(&status.membership, rotation, &status.ready_nodes)
-    {
-        ensure!(
-            Instant::now() < deadline,
-            "the rotation would halt the chain, so nothing was submitted: the quorum needs the node with key {}, which \
-             is not ready. It must have caught up, have a correct clock, and be able to start its executor. To rotate \
-             anyway, stop that node first",
-            rotation.key
-        );
-        std::thread::sleep(POLL_INTERVAL);
-        status = admin.get_status()?;
+fn print_unfinished(staged: Option<&StagedStatus>, membership: &Membership) {
+    let Some(staged) = staged else {
+        print_progress!("outcome unknown: no block has recorded it yet. It stays pending; submitting again is safe");
+        return;
+    };
+    print_progress!("{}", describe_staged(staged, &membership.implementations));
+    match staged.action {
+        StagedAction::Change(_) => print_progress!("It stays staged until then, or until a later change supersedes it"),
+        StagedAction::Rotation(_) => print_progress!(
+            "Keep the old key running. Start a node with the new key as an observer, or accept a pause of finality: \
+             submit again with --validator-key, and then restart the node with that key"
+        ),
     }
-    Ok(status)
 }
 
 fn merge_files(paths: &[PathBuf], chain_id: Hash) -> Result<Operation> {
@@ -154,7 +186,7 @@ fn is_sequence_used(membership: &Membership, operation: &Operation) -> bool {
         Operation::Rotation(rotation) | Operation::ProvedRotation { rotation, .. } => {
             membership.get_active(rotation.validator).is_some_and(|member| member.rotation_count >= rotation.sequence)
         }
-        Operation::Evidence(_) | Operation::Declaration(_) | Operation::Rejoin(_) => false,
+        _ => false,
     }
 }
 
@@ -177,6 +209,12 @@ fn is_in_effect(status: &AdminStatus, operation: &Operation) -> bool {
                 membership.rules.iter().any(|rules| rules.get_member(*id) == Some(member))
             }
             ChangeAction::SetIssuer(account) => membership.rules.iter().any(|rules| rules.issuer == *account),
+            ChangeAction::SetAsset { id, asset } => {
+                membership.rules.iter().any(|rules| rules.assets.get(usize::from(*id)) == Some(asset))
+            }
+            ChangeAction::SetPerimeter { is_closed } => {
+                membership.rules.iter().any(|rules| rules.is_perimeter_closed == *is_closed)
+            }
             ChangeAction::ReplaceOperatorKey { old_key, new_key } => {
                 let has_key = |key| membership.list_active().any(|(_, validator)| validator.operator_key == key);
                 has_key(*new_key) && !has_key(*old_key)
@@ -185,6 +223,6 @@ fn is_in_effect(status: &AdminStatus, operation: &Operation) -> bool {
         Operation::Rotation(rotation) | Operation::ProvedRotation { rotation, .. } => (membership
             .get_active(rotation.validator))
         .is_some_and(|member| member.key == rotation.key && member.address == rotation.address),
-        Operation::Evidence(_) | Operation::Declaration(_) | Operation::Rejoin(_) => false,
+        _ => false,
     }
 }

@@ -1,35 +1,48 @@
 //! The payment file.
 
+use std::collections::HashMap;
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
-use borsh::{BorshDeserialize, BorshSerialize};
+use anyhow::{Context, Result, bail, ensure};
 use qledger_types::AccountId;
 
+use super::batch::parse_id;
 use crate::output::print_progress;
 use crate::table::{Row, Table};
 
 const MAX_REFERENCE_BYTES: usize = 256;
 
-/// What identifies a payment between runs. The line number and the file's formatting are not part of it.
-#[derive(Debug, Clone, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
-pub struct Payment {
+#[derive(Debug, PartialEq, Eq)]
+pub struct PaymentRow {
+    pub line: u64,
+    /// Empty in a file that needs no ids.
+    pub id: String,
     pub from: AccountId,
     pub to: AccountId,
     pub amount: u64,
-    /// The payer's own label. It is not sent.
-    pub reference: String,
+    /// The payer's own text, from the column `reference`. It is not sent.
+    pub label: String,
 }
 
-impl std::fmt::Display for Payment {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(formatter, "from {}, to {}, amount {}, reference {:?}", self.from, self.to, self.amount, self.reference)
-    }
-}
-
-pub struct PaymentRow {
-    pub line: u64,
-    pub payment: Payment,
+/// Like [`read_payments`], for a file in which each row has its own id.
+pub fn read_batch_rows(
+    path: &Path,
+    default_sender: Option<AccountId>,
+    expected_total: Option<u128>,
+) -> Result<Vec<PaymentRow>> {
+    let table = Table::open(path, &["to", "amount"], &["from", "to", "amount"])?;
+    ensure!(
+        table.has_column("id"),
+        "it has no id column. Give each row an id that stays with it in every copy, such as its invoice number"
+    );
+    let mut lines_by_id = HashMap::new();
+    read_rows(table, default_sender, expected_total, |row| {
+        let id = parse_id(row.get_text("id")).context("the id is invalid")?;
+        match lines_by_id.insert(id.to_ascii_lowercase(), row.line) {
+            Some(line) => bail!("id {id:?} is also on line {line}"),
+            None => Ok(id),
+        }
+    })
 }
 
 /// `expected_total` comes from outside the file, so it exposes missing rows and digits.
@@ -39,38 +52,47 @@ pub fn read_payments(
     expected_total: Option<u128>,
 ) -> Result<Vec<PaymentRow>> {
     let table = Table::open(path, &["to", "amount"], &["from", "to", "amount"])?;
+    read_rows(table, default_sender, expected_total, |_| Ok(String::new()))
+}
+
+fn read_rows(
+    table: Table,
+    default_sender: Option<AccountId>,
+    expected_total: Option<u128>,
+    mut read_id: impl FnMut(&Row) -> Result<String>,
+) -> Result<Vec<PaymentRow>> {
     ensure!(!table.has_column("transaction_id"), "it has a transaction_id column, so it lists payments already sent");
     ensure!(default_sender.is_some() || table.has_column("from"), "it has no from column, so --from is required");
-    let other_columns = table.list_other_columns(&["from", "to", "amount", "reference"]);
+    let other_columns = table.list_other_columns(&["id", "from", "to", "amount", "reference"]);
     if !other_columns.is_empty() {
         print_progress!("Ignoring the columns {other_columns:?}");
     }
     let (mut rows, mut is_terminated) = (Vec::new(), true);
     table.visit_rows(|row| {
         is_terminated = row.is_terminated;
-        rows.push(PaymentRow { line: row.line, payment: parse_payment(row, default_sender)? });
+        let payment = parse_payment(row, default_sender)?;
+        rows.push(PaymentRow { id: read_id(row)?, ..payment });
         Ok(())
     })?;
-    let PaymentRow { line, payment } = rows.last().context("it has no payments")?;
+    let PaymentRow { line, amount, .. } = rows.last().context("it has no payments")?;
     let total = sum_amounts(&rows);
     if let Some(expected_total) = expected_total {
         let hint = if is_terminated { "" } else { ", without a line break" };
         ensure!(
             total == expected_total,
             "its {} amounts sum to {total}, but --total is {expected_total}. The file may be truncated or edited; it \
-             ends at line {line} with amount {}{hint}",
-            rows.len(),
-            payment.amount
+             ends at line {line} with amount {amount}{hint}",
+            rows.len()
         );
     }
     Ok(rows)
 }
 
 pub fn sum_amounts(rows: &[PaymentRow]) -> u128 {
-    rows.iter().map(|row| u128::from(row.payment.amount)).sum()
+    rows.iter().map(|row| u128::from(row.amount)).sum()
 }
 
-fn parse_payment(row: &Row, default_sender: Option<AccountId>) -> Result<Payment> {
+fn parse_payment(row: &Row, default_sender: Option<AccountId>) -> Result<PaymentRow> {
     let from = match default_sender {
         Some(sender) if row.get_text("from").is_empty() => sender,
         _ => row.parse_integer("from")?,
@@ -88,17 +110,17 @@ fn parse_payment(row: &Row, default_sender: Option<AccountId>) -> Result<Payment
     let reference = Some(row.get_text("reference")).filter(|text| text.len() <= MAX_REFERENCE_BYTES);
     let reference = reference.with_context(|| format!("reference exceeds {MAX_REFERENCE_BYTES} bytes"))?;
     ensure!(!reference.contains('\u{fffd}'), "reference {reference:?} is not UTF-8; save the file as CSV UTF-8");
-    Ok(Payment { from, to, amount, reference: reference.into() })
+    Ok(PaymentRow { line: row.line, id: String::new(), from, to, amount, label: reference.into() })
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    fn read_payment(header: &str, row: &str) -> Result<Payment> {
+    fn read_payment(header: &str, row: &str) -> Result<PaymentRow> {
         let file = tempfile::NamedTempFile::new()?;
         std::fs::write(&file, format!("{header}\n{row}\n"))?;
-        Ok(read_payments(file.path(), (!header.contains("from")).then_some(9), None)?.remove(0).payment)
+        Ok(read_payments(file.path(), (!header.contains("from")).then_some(9), None)?.remove(0))
     }
 
     #[track_caller]
@@ -113,8 +135,7 @@ mod tests {
             ["50 EUR", "5SEK", "50 eur", "50 Euro", "50€", "50\u{a0}€", "50 Kč", "50 kr.", "000 US$", "000.50 USD"]
         {
             assert_refused("to,amount,reference", &format!("7,12,{suffix}"), &format!("write \"{suffix}\" in quotes"));
-            // Equal to the payment that a journal holds for the unquoted row.
-            let expected = Payment { from: 9, to: 7, amount: 12, reference: suffix.into() };
+            let expected = PaymentRow { line: 2, id: String::new(), from: 9, to: 7, amount: 12, label: suffix.into() };
             assert_eq!(read_payment("to,amount,reference", &format!("7,12,\"{suffix}\"")).unwrap(), expected);
         }
     }
@@ -135,7 +156,8 @@ mod tests {
     #[test]
     fn ordinary_rows_are_accepted() {
         for field in ["INV-2027-001", "invoice 12", "\"2027-01 rent\"", "\"5000\"", "EUR", ""] {
-            let expected = Payment { from: 9, to: 1, amount: 234, reference: field.replace('"', "") };
+            let expected =
+                PaymentRow { line: 2, id: String::new(), from: 9, to: 1, amount: 234, label: field.replace('"', "") };
             assert_eq!(read_payment("to,amount,reference", &format!("1,234,{field}")).unwrap(), expected);
         }
         for (header, row) in [

@@ -103,9 +103,7 @@ impl Availability {
         targets: &Targets,
     ) -> Result<Option<BTreeSet<ValidatorId>>, UnavailableValidators> {
         let (swapped, voters) = (model.apply_swaps(targets.clone()), self.list_voters(model, states, targets));
-        // A patched build of the same implementation moves no stake.
-        let moves_stake = swapped.build_membership() != model.build_membership();
-        if !moves_stake || self.has_stopped(model) || !swapped.is_quorum_possible() {
+        if self.has_stopped(model) || !swapped.is_quorum_possible() {
             return Ok(None);
         }
         if !self.is_known() {

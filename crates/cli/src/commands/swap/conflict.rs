@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use qledger_quorum::VoterModel;
 use qledger_registry::READINESS_POLL_INTERVAL;
-use qledger_types::{Declaration, Membership, SwapState, ValidatorId};
+use qledger_types::{Declaration, ImplementationId, Membership, SwapState, ValidatorId};
 
 use super::effect::Targets;
 use super::{Arguments, swap_validators};
@@ -25,8 +25,8 @@ pub type SwapView = (Arc<Membership>, Vec<Declaration>, Vec<SwapState>);
 #[derive(Debug, thiserror::Error)]
 #[error("together with a simultaneous swap or membership change, this swap leaves no quorum")]
 pub struct SwapConflict {
-    /// Each swapped validator, with the name of its former implementation.
-    former: Vec<(ValidatorId, String)>,
+    /// Each swapped validator, with the id and name of its former implementation.
+    former: Vec<(ValidatorId, ImplementationId, String)>,
     confirmed: Vec<Declaration>,
 }
 
@@ -58,18 +58,21 @@ pub async fn check_for_conflict(
         return Ok(());
     }
     let moved = before.list_active().filter(|(id, _)| targets.contains_key(id) && !has_target(before, id));
-    let former = moved.map(|(id, entry)| (id, before.implementations[usize::from(entry.implementation)].clone()));
+    let former = moved.map(|(id, entry)| {
+        (id, entry.implementation, before.implementations[usize::from(entry.implementation)].clone())
+    });
     Err(SwapConflict { former: former.collect(), confirmed }.into())
 }
 
-/// Like any swap, this needs the operator key, and refuses a contradicted implementation.
+/// Like any swap, this needs the operator's signature, and refuses a contradicted implementation.
 pub fn revert_swaps(mut arguments: Arguments, conflict: &SwapConflict) -> Result<ExitCode> {
     print_progress!("warning: {conflict}. Swapping back");
-    (arguments.from, arguments.program, arguments.declaration) = (None, None, None);
+    arguments.from = None;
     (arguments.allow_no_quorum, arguments.allow_contradicted) = (true, false);
     arguments.confirmed_swaps.clone_from(&conflict.confirmed);
     let mut remaining = Vec::new();
-    for (id, name) in &conflict.former {
+    for (id, implementation, name) in &conflict.former {
+        arguments.reversal_target = Some(*implementation);
         (arguments.validators, arguments.to) = (vec![*id], Some(name.clone()));
         let outcome = swap_validators(&arguments).inspect_err(|error| print_progress!("error: {error:#}"));
         if outcome.ok() != Some(ExitCode::SUCCESS) {

@@ -27,6 +27,10 @@ pub struct SignArguments {
     /// The new implementation: a name from genesis, or the id of one that was added later
     #[arg(long, value_name = "NAME")]
     to: String,
+    /// The implementation before this swap. The file also holds the swap back to it, which `qledger swap` sends only if
+    /// a simultaneous swap leaves no quorum [default: the validator's implementation in genesis]
+    #[arg(long, value_name = "NAME")]
+    from: Option<String>,
     /// Must exceed the sequence number of the validator's last swap
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..))]
     sequence: u64,
@@ -67,6 +71,9 @@ struct DeclarationFile {
     version: u32,
     chain_id: Hash,
     declaration: Signed<Declaration>,
+    /// The swap back, with the next sequence number.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    reversal: Option<Signed<Declaration>>,
 }
 
 /// Its sequence follows those in `recorded` and `pending`.
@@ -90,15 +97,27 @@ pub fn is_recorded(recorded: &Membership, declaration: &Declaration) -> bool {
     })
 }
 
-pub fn read_declaration_file(path: &Path, expected_chain_id: Hash) -> Result<Signed<Declaration>> {
-    let DeclarationFile { version, chain_id, declaration } = read_json(path)?;
+/// With `reversal_target`, returns the file's swap back to that implementation.
+pub fn read_declaration_file(
+    path: &Path,
+    expected_chain_id: Hash,
+    reversal_target: Option<ImplementationId>,
+) -> Result<Signed<Declaration>> {
+    let DeclarationFile { version, chain_id, declaration, reversal } = read_json(path)?;
     check_version(path, version, DECLARATION_FILE_VERSION)?;
     check_chain_id(path, chain_id, expected_chain_id)?;
-    Ok(declaration)
+    let Some(target) = reversal_target else { return Ok(declaration) };
+    reversal.filter(|reversal| reversal.implementation == target).with_context(|| {
+        format!("{} holds no swap back to implementation {target}; swap back with --operator-key", path.display())
+    })
 }
 
-pub fn read_declaration(path: &Path, node: &Node) -> Result<Signed<Declaration>> {
-    let declaration = read_declaration_file(path, node.status.chain_id)?;
+pub fn read_declaration(
+    path: &Path,
+    node: &Node,
+    reversal_target: Option<ImplementationId>,
+) -> Result<Signed<Declaration>> {
+    let declaration = read_declaration_file(path, node.status.chain_id, reversal_target)?;
     let (actual, expected) = (declaration.validator, node.validator);
     ensure!(actual == expected, "{} is for validator {actual}, expected {expected}", path.display());
     node.verify_declaration(declaration)
@@ -108,14 +127,24 @@ pub fn sign_offline(arguments: &SignArguments) -> Result<()> {
     let SignArguments { validator, sequence, ref to, .. } = *arguments;
     let genesis = read_genesis(&arguments.genesis)?;
     let key = arguments.key.open_key(&genesis, validator)?;
-    let implementation =
-        find_implementation(&genesis.implementations, to).or_else(|error| to.parse().or(Err(error)))?;
+    let parse_implementation =
+        |name: &str| find_implementation(&genesis.implementations, name).or_else(|error| name.parse().or(Err(error)));
+    let implementation = parse_implementation(to)?;
+    let registered = genesis.validators.get(usize::from(validator)).map(|entry| entry.implementation);
+    let former = arguments.from.as_deref().map(parse_implementation).transpose()?.or(registered);
     let chain_id = genesis.compute_chain_id();
     let declaration = Declaration { validator, implementation, sequence }.try_sign(&chain_id, &key)?;
+    let reversal = former.filter(|former| *former != implementation).zip(sequence.checked_add(1));
+    let reversal = reversal
+        .map(|(implementation, sequence)| Declaration { validator, implementation, sequence }.try_sign(&chain_id, &key))
+        .transpose()?;
+    if arguments.from.is_none() && (sequence > 1 || reversal.is_none()) {
+        print_progress!("warning: genesis may not name the validator's current implementation. Give it as --from");
+    }
     let is_own_declaration = move |existing: DeclarationFile| existing.declaration.validator == validator;
     OutputFile::prepare_json(&arguments.output, is_own_declaration)?
         .restrict_to_owner()
-        .write_json(&DeclarationFile { version: DECLARATION_FILE_VERSION, chain_id, declaration })?;
+        .write_json(&DeclarationFile { version: DECLARATION_FILE_VERSION, chain_id, declaration, reversal })?;
     print_line!("Signed: validator {validator} swaps to {to}, with sequence number {sequence}.");
     print_progress!(
         "Only a node knows the current operator key and sequence number. Check the file with `qledger swap \

@@ -15,7 +15,6 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use qledger_node::admin::ProgramReplacement;
 use qledger_node::key_file::open_key;
 use qledger_quorum::VoterModel;
 use qledger_registry::{READINESS_POLL_INTERVAL, READINESS_TIMEOUT};
@@ -28,7 +27,6 @@ use self::effect::{Targets, check_quorum_remains, print_effect};
 use self::nodes::{Node, Selection, select_nodes};
 use self::standing::{StandingArguments, print_standing_swap};
 use self::target::TargetPolicy;
-use super::executor::resolve_program;
 use crate::connection::{NetworkArguments, run_async};
 use crate::output::{UNKNOWN_OUTCOME_STATUS, convert_to_exit_code, print_line, print_progress};
 
@@ -51,15 +49,12 @@ pub struct Arguments {
     /// Only these validator ids, separated by commas
     #[arg(long, value_name = "IDS", value_delimiter = ',')]
     validators: Vec<ValidatorId>,
-    /// The new implementation [default: each validator's cross-check; with --program, the same implementation]
+    /// The new implementation [default: each validator's cross-check]
     #[arg(long, value_name = "NAME")]
     to: Option<String>,
-    /// The executor program to run, such as a patched build. The same implementation needs no declaration
-    #[arg(long, value_name = "PATH")]
-    program: Option<PathBuf>,
-    /// An argument of --program; repeatable
-    #[arg(long = "program-argument", value_name = "ARGUMENT", requires = "program", allow_hyphen_values = true)]
-    program_arguments: Vec<String>,
+    /// Withdrawn. It is parsed only so that the error names its replacement.
+    #[arg(long, hide = true, value_parser = refuse_program)]
+    program: Option<String>,
     /// The operator key, which signs the declaration
     #[arg(long, value_name = "FILE")]
     operator_key: Option<PathBuf>,
@@ -72,7 +67,7 @@ pub struct Arguments {
     /// Swap although the validators that vote would then form no quorum, so that finality halts
     #[arg(long)]
     allow_no_quorum: bool,
-    /// Swap to an implementation that a certificate has contradicted, because its program has been patched since
+    /// Swap to a build that has contradicted a certificate on the validator's node
     #[arg(long)]
     allow_contradicted: bool,
     #[command(flatten)]
@@ -82,6 +77,9 @@ pub struct Arguments {
     /// The swaps that this command reverts. The node that answers may not have received them yet.
     #[arg(skip)]
     confirmed_swaps: Vec<Declaration>,
+    /// The former implementation, while this command reverts its swap.
+    #[arg(skip)]
+    reversal_target: Option<ImplementationId>,
 }
 
 impl Arguments {
@@ -102,10 +100,8 @@ enum Command {
     Standing(StandingArguments),
 }
 
-struct SwapRequest<'a> {
-    node: &'a Node,
-    declaration: Option<Signed<Declaration>>,
-    replacement: Option<ProgramReplacement>,
+fn refuse_program(_: &str) -> Result<String, &'static str> {
+    Err("only the configuration names programs: edit [executors.NAME], and run `qledger node reload --config FILE`")
 }
 
 pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
@@ -137,39 +133,19 @@ fn swap_through_sockets(arguments: &Arguments) -> Result<ExitCode> {
     let Selection { genesis, nodes, unreachable_count, view, availability } = select_nodes(arguments)?;
     let (names, states) = (&view.membership.implementations, &view.swap_states);
     let model = VoterModel::new(&view.membership, &view.declarations, states);
-    let presigned = arguments.declaration.as_deref().map(|path| read_declaration(path, &nodes[0])).transpose()?;
+    let presigned = arguments
+        .declaration
+        .as_deref()
+        .map(|path| read_declaration(path, &nodes[0], arguments.reversal_target))
+        .transpose()?;
     let requested = arguments.to.as_deref().map(|name| find_implementation(names, name)).transpose()?;
     let requested = requested.or(presigned.as_ref().map(|declaration| declaration.implementation));
-    let program = arguments
-        .program
-        .as_ref()
-        .map(|path| resolve_program(path, arguments.program_arguments.clone()))
-        .transpose()?;
-    if let ([node], Some(program), None) = (&nodes[..], &program, requested)
-        && let Some(implementation) = node.find_other_standby_implementation(program)?
-    {
-        print_line!("The node is a standby. Its program of {implementation} is replaced, and no swap is declared.");
-        if arguments.dry_run {
-            return Ok(ExitCode::SUCCESS);
-        }
-        node.admin.swap_executor(None, Some(ProgramReplacement { implementation, program: program.clone() }))?;
-        return Ok(convert_to_exit_code(unreachable_count == 0));
-    }
 
     let (mut suggested, mut targets) = (Targets::new(), Targets::new());
     for node in &nodes {
-        node.check_unconfirmed_swap(requested, program.is_some())?;
-        let contradicted = &node.status.contradicted_implementations;
-        let policy = TargetPolicy {
-            arguments,
-            genesis: &genesis,
-            recorded: &node.status.membership,
-            contradicted,
-            states,
-            requested,
-        };
-        let (suggestion, target) =
-            policy.select_target(node.validator, node.implementation, &node.list_ready_executors())?;
+        let policy =
+            TargetPolicy { arguments, genesis: &genesis, recorded: &node.status.membership, states, requested };
+        let (suggestion, target) = policy.select_target(node.validator, node.implementation)?;
         suggested.insert(node.validator, suggestion);
         targets.insert(node.validator, target);
     }
@@ -186,14 +162,9 @@ fn swap_through_sockets(arguments: &Arguments) -> Result<ExitCode> {
 
     // Everything is signed and verified first, so that a wrong key leaves every node unchanged.
     let requests = nodes.iter().map(|node| {
-        let target = targets[&node.validator];
-        let declaration = match &presigned {
-            None if target != node.implementation => Some(node.sign_declaration(arguments, target)?),
-            presigned => presigned.clone(),
-        };
-        let implementation = names[usize::from(target)].clone();
-        let replacement = program.clone().map(|program| ProgramReplacement { implementation, program });
-        Ok(SwapRequest { node, declaration, replacement })
+        let declaration =
+            presigned.clone().map_or_else(|| node.sign_declaration(arguments, targets[&node.validator]), Ok)?;
+        Ok((node, declaration))
     });
     let accepted = send_requests(requests.collect::<Result<_>>()?);
     let unconfirmed = Vec::from_iter(accepted.iter().filter(|(_, is_confirmed)| !is_confirmed).map(|(id, _)| id));
@@ -209,9 +180,8 @@ fn swap_through_sockets(arguments: &Arguments) -> Result<ExitCode> {
         return report_swaps(accepted.len(), nodes.len() + unreachable_count);
     }
     print_line!(
-        "\nOutcome unknown: the signers of validators {unconfirmed:?} have not stored the swap, or their nodes may be \
-         behind. It takes effect once the node that accepted it holds the signer, unless that or the chain has stored another \
-         swap. Repeat the swap once the node that holds the signer has caught up. {} other swaps are confirmed.",
+        "\nOutcome unknown: the signers of validators {unconfirmed:?} have not stored the swap, their targets are not healthy yet, or their nodes may be \
+         behind. Repeat the swap once the node that holds the signer has caught up. {} other swaps are confirmed.",
         accepted.len() - unconfirmed.len()
     );
     Ok(UNKNOWN_OUTCOME_STATUS.into())
@@ -223,12 +193,12 @@ fn report_swaps(swapped_count: usize, selected_count: usize) -> Result<ExitCode>
 }
 
 /// Sends concurrently, and returns each validator that accepted, with whether its swap is confirmed.
-fn send_requests(requests: Vec<SwapRequest>) -> Vec<(ValidatorId, bool)> {
+fn send_requests(requests: Vec<(&Node, Signed<Declaration>)>) -> Vec<(ValidatorId, bool)> {
     let results: Vec<_> = std::thread::scope(|scope| {
-        let threads = Vec::from_iter(requests.into_iter().map(|SwapRequest { node, declaration, replacement }| {
+        let threads = Vec::from_iter(requests.into_iter().map(|(node, declaration)| {
             scope.spawn(move || -> Result<_> {
-                node.admin.swap_executor(declaration.clone(), replacement)?;
-                Ok((node.validator, declaration.is_none_or(|declaration| node.wait_for_confirmation(&declaration))))
+                node.admin.swap_executor(declaration.clone())?;
+                Ok((node.validator, node.wait_for_confirmation(&declaration)))
             })
         }));
         threads.into_iter().flat_map(|thread| thread.join()).collect()

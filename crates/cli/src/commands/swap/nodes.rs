@@ -6,13 +6,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use qledger_devnet::Layout;
-use qledger_execution::{ExecutorProcess, Program};
 use qledger_node::Config;
 use qledger_node::admin::{AdminClient, AdminStatus};
 use qledger_node::key_file::open_key;
 use qledger_quorum::{VoterModel, verify_declaration};
 use qledger_registry::READINESS_POLL_INTERVAL;
-use qledger_schema::{ExecutorState, NodeState};
+use qledger_schema::NodeState;
 use qledger_types::{ChainVerifier, Declaration, Genesis, ImplementationId, Signable, Signed, ValidatorId};
 
 use super::availability::Availability;
@@ -34,7 +33,7 @@ pub struct Node {
     operator_key_path: Option<PathBuf>,
     pub status: AdminStatus,
     pub validator: ValidatorId,
-    /// The declared one. During a standing or unconfirmed swap, the primary executor is another.
+    /// The declared one. During a standing swap, the primary executor is another.
     pub implementation: ImplementationId,
 }
 
@@ -46,42 +45,6 @@ impl Node {
         let pending = status.declarations.iter().find(|declaration| declaration.validator == validator);
         let implementation = pending.map_or(registered, |declaration| declaration.implementation);
         Some(Self { admin, operator_key_path, status, validator, implementation })
-    }
-
-    pub fn list_ready_executors(&self) -> Vec<ImplementationId> {
-        let ready = self.status.executors.iter().filter(|executor| executor.state == ExecutorState::Ready);
-        ready.map(|executor| executor.implementation).collect()
-    }
-
-    /// The registered implementation that `program` names, if the node is a standby that lists another one as its own.
-    /// A standby reads no blocks, so it misses its primary's swaps.
-    pub fn find_other_standby_implementation(&self, program: &Program) -> Result<Option<String>> {
-        if !self.status.is_standby {
-            return Ok(None);
-        }
-        let name = ExecutorProcess::start(program, &self.status.chain_id, 1, None)?.get_name().to_owned();
-        let names = &self.status.membership.implementations;
-        Ok(Some(name).filter(|name| names.contains(name) && *name != names[usize::from(self.implementation)]))
-    }
-
-    /// A return to the confirmed implementation gets no declaration, so the unconfirmed swap would stay in effect.
-    /// A standby reads neither the signer's record nor new blocks, so it cannot wait for the confirmation to get a program.
-    pub fn check_unconfirmed_swap(&self, requested: Option<ImplementationId>, has_program: bool) -> Result<()> {
-        let is_revert = requested.map_or(has_program, |target| target == self.implementation);
-        let swap = self.status.unconfirmed_swap.filter(|swap| is_revert && swap.implementation != self.implementation);
-        let Some(swap) = swap else { return Ok(()) };
-        let name = &self.status.membership.implementations[usize::from(swap.implementation)];
-        let reason = if self.status.is_standby {
-            format!("the node is a standby, and cannot know whether its earlier swap to {name} still applies")
-        } else {
-            format!("validator {} runs {name} by a swap that its signer has not confirmed", self.validator)
-        };
-        ensure!(
-            self.status.is_standby && has_program,
-            "{reason}, so nothing was swapped. Repeat the command at the node that holds the signer, once that has caught up"
-        );
-        print_progress!("warning: {reason}. This command only replaces the program, and does not revert that swap");
-        Ok(())
     }
 
     pub fn sign_declaration(
@@ -151,7 +114,7 @@ pub fn select_nodes(arguments: &Arguments) -> Result<Selection> {
             let config = Config::load(config_path)?;
             let admin = AdminClient::new(config.data_dir.clone());
             let status = wait_for_catch_up(&admin, CATCH_UP_TIMEOUT)?;
-            let node = Node::new(admin, None, status).context("the node is no validator")?;
+            let node = Node::new(admin, None, status).context("the node is no validator. If it has a [signer], that does not answer, or is assigned to another node: swap there")?;
             (vec![node], config.load_genesis()?)
         }
         None => {

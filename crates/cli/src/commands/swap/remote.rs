@@ -1,6 +1,7 @@
 //! Swaps all of an operator's validators through any node's API.
 
 use std::process::ExitCode;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -8,8 +9,9 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use qledger_client::{Client, RawClient};
 use qledger_quorum::{VoterModel, verify_declaration};
-use qledger_schema::{ExecutorState, HaltReport, NodeState, Status};
-use qledger_types::{ChainVerifier, Declaration, ImplementationId, Membership, Signable, Signed, ValidatorId};
+use qledger_registry::{READINESS_POLL_INTERVAL, READINESS_TIMEOUT};
+use qledger_schema::{HaltReport, NodeState};
+use qledger_types::{ChainVerifier, Declaration, Membership, PublicKey, Signable, Signed};
 
 use super::availability::Availability;
 use super::conflict::check_for_conflict;
@@ -22,29 +24,27 @@ use crate::halt_report::fetch_halt_report;
 use crate::output::{UNKNOWN_OUTCOME_STATUS, print_line, print_progress};
 
 const TIMEOUT: Duration = Duration::from_secs(30);
-/// The longest delay of a swap by a listed node that does not answer.
-const EXECUTOR_STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 const RESEND_INTERVAL: Duration = Duration::from_millis(500);
 
 pub async fn swap_through_api(arguments: &Arguments) -> Result<ExitCode> {
-    ensure!(arguments.program.is_none(), "--program needs --config, on the validator's machine");
     let (genesis, client) = (arguments.network.load_genesis()?, arguments.network.build_client(TIMEOUT)?);
     let chain_id = genesis.compute_chain_id();
     let key = arguments.open_operator_key()?;
-    let presigned = arguments.declaration.as_deref().map(|path| read_declaration_file(path, chain_id)).transpose()?;
+    let presigned = arguments
+        .declaration
+        .as_deref()
+        .map(|path| read_declaration_file(path, chain_id, arguments.reversal_target))
+        .transpose()?;
     ensure!(key.is_some() || presigned.is_some(), "--operator-key or --declaration is required");
 
     let nodes = arguments.network.build_raw_clients()?;
-    // Precedes the halt report, which must be recent when the swap is sent.
-    let has_default_target = arguments.to.is_none() && presigned.is_none();
-    let statuses = if has_default_target { fetch_statuses(&nodes).await } else { Vec::new() };
     // In this order, a swap that is recorded between the two requests is in both answers.
     let mut report = fetch_halt_report(&client, &nodes, has_availability).await?;
     // Without a quorum the read barrier would only delay the swap that restores one.
     let recorded = if report.margin_stake.is_some_and(|stake| stake > 0) {
         fetch_current_membership(&client, &nodes).await?
     } else {
-        client.get_recent_membership().await?
+        fetch_membership_with_operator(&client, arguments.open_operator_key()?.map(|key| key.get_public_key())).await?
     };
     add_confirmed_swaps(&mut report.declarations, &recorded, &arguments.confirmed_swaps);
     presigned.iter().try_for_each(|signed| verify_declaration(&recorded, &ChainVerifier(chain_id), signed))?;
@@ -54,16 +54,14 @@ pub async fn swap_through_api(arguments: &Arguments) -> Result<ExitCode> {
     let requested =
         arguments.to.as_deref().map(|name| find_implementation(&current.implementations, name)).transpose()?;
     let requested = requested.or(presigned.as_ref().map(|declaration| declaration.implementation));
-    let contradicted = &report.contradicted_implementations;
-    let policy = TargetPolicy { arguments, genesis: &genesis, recorded: &recorded, contradicted, states, requested };
+    let policy = TargetPolicy { arguments, genesis: &genesis, recorded: &recorded, states, requested };
     let (mut suggested, mut targets) = (Targets::new(), Targets::new());
     for id in select_validators(arguments, &current)? {
         let member = &current.validators[usize::from(id)];
         if key.as_ref().is_some_and(|key| key.get_public_key() == member.operator_key)
             || presigned.as_ref().is_some_and(|declaration| declaration.validator == id)
         {
-            let ready = list_ready_executors(&statuses, &current, id);
-            let (suggestion, target) = policy.select_target(id, member.implementation, &ready)?;
+            let (suggestion, target) = policy.select_target(id, member.implementation)?;
             ensure!(
                 policy.is_usable(id, target),
                 "validator {id} has no program for {} that runs and implements the chain's rule version, so nothing was \
@@ -108,25 +106,11 @@ pub async fn swap_through_api(arguments: &Arguments) -> Result<ExitCode> {
     }
     print_line!(
         "\nOutcome unknown: no listed node confirmed the swap of validators {:?} within {TIMEOUT:?}. {} other swaps are \
-         confirmed. Check each validator's own status.",
+         confirmed. A node waits until the target is healthy, so check each validator's own status.",
         Vec::from_iter(unconfirmed.iter().map(|declaration| declaration.validator)),
         targets.len() - unconfirmed.len()
     );
     Ok(UNKNOWN_OUTCOME_STATUS.into())
-}
-
-async fn fetch_statuses(nodes: &[RawClient]) -> Vec<Status> {
-    let requests = nodes.iter().map(|node| tokio::time::timeout(EXECUTOR_STATUS_TIMEOUT, node.get_status()));
-    futures_util::future::join_all(requests).await.into_iter().flatten().flatten().collect()
-}
-
-/// Empty unless a node of `validator` has answered. Statuses are unsigned, so they only order the usable targets.
-fn list_ready_executors(statuses: &[Status], membership: &Membership, validator: ValidatorId) -> Vec<ImplementationId> {
-    (statuses.iter().filter(|status| status.validator == Some(validator)))
-        .flat_map(|status| &status.executors)
-        .filter(|executor| executor.state == ExecutorState::Ready)
-        .filter_map(|executor| find_implementation(&membership.implementations, &executor.implementation).ok())
-        .collect()
 }
 
 /// Skips a swap whose sequence a recorded or pending one has reached.
@@ -182,4 +166,18 @@ async fn send_until_confirmed(
         print_progress!("error: {error}");
     }
     unconfirmed
+}
+
+/// Without a barrier, the listed nodes may lack the block that has just made `operator_key` an operator's. So a
+/// membership without that key is read again for a while.
+async fn fetch_membership_with_operator(client: &Client, operator_key: Option<PublicKey>) -> Result<Arc<Membership>> {
+    let deadline = tokio::time::Instant::now() + READINESS_TIMEOUT;
+    loop {
+        let membership = client.get_recent_membership().await?;
+        let is_operator = |key| membership.list_active().any(|(_, validator)| validator.operator_key == key);
+        if operator_key.is_none_or(is_operator) || tokio::time::Instant::now() >= deadline {
+            return Ok(membership);
+        }
+        tokio::time::sleep(READINESS_POLL_INTERVAL).await;
+    }
 }

@@ -26,7 +26,6 @@ pub struct TargetPolicy<'a> {
     pub genesis: &'a Genesis,
     /// Without pending swaps, so that it yields the cross-checks that were warm before the halt.
     pub recorded: &'a Membership,
-    pub contradicted: &'a [ImplementationId],
     pub states: &'a [SwapState],
     /// From `--to` or `--declaration`.
     pub requested: Option<ImplementationId>,
@@ -37,26 +36,26 @@ impl TargetPolicy<'_> {
         !self.states.iter().any(|state| state.validator == validator && state.unusable.contains(target))
     }
 
-    /// Returns the best implementation, and the one to swap to. A `ready` executor needs no import.
+    /// Returns the best implementation, and the one to swap to.
     pub fn select_target(
         &self,
         validator: ValidatorId,
         current: ImplementationId,
-        ready: &[ImplementationId],
     ) -> Result<(ImplementationId, ImplementationId)> {
         // A node that joined later knows no contradiction, but the chain shows which implementation the validator has left.
         let original = self.genesis.validators.get(usize::from(validator)).map(|entry| entry.implementation);
         let state = self.states.iter().find(|state| state.validator == validator);
-        let is_contradicted =
-            |id| self.contradicted.contains(&id) || state.is_some_and(|state| state.contradicted.contains(id));
+        let is_contradicted = |id| state.is_some_and(|state| state.contradicted.contains(id));
         let mut candidates = plan_cross_checks(self.recorded, validator).candidates;
         candidates.retain(|id| {
             *id != current && Some(*id) != original && !is_contradicted(*id) && self.is_usable(validator, *id)
         });
-        let best = candidates.iter().find(|id| ready.contains(id)).or(candidates.first()).copied();
-        if self.arguments.program.is_some() {
-            return Ok((best.unwrap_or(current), self.requested.unwrap_or(current)));
-        }
+        // Another validator's claim only changes the order, because it is unsigned and may be about another build.
+        let compute_rank = |id: &ImplementationId| {
+            let is_suspect = self.states.iter().any(|state| state.contradicted.contains(*id));
+            (state.is_some_and(|state| state.unhealthy.contains(*id)), is_suspect)
+        };
+        let best = candidates.into_iter().min_by_key(compute_rank);
         let target = self
             .requested
             .or(best)
@@ -68,18 +67,18 @@ impl TargetPolicy<'_> {
         {
             bail!(
                 "validator {validator} is registered with {name}, and runs {running} by a standing swap. To return to {name}, \
-                 name a patched build with --program. To keep {running}, use --to {running}"
+                 name a patched build under [executors], and run `qledger node reload`. To keep {running}, use --to {running}"
             );
         }
         ensure!(
             target != current,
-            "the confirmed implementation of validator {validator} is already {name}; name another one, or a build with \
-             --program. A swap with an unknown outcome can be reverted once it is confirmed"
+            "the confirmed implementation of validator {validator} is already {name}; name another one, or load a \
+             build with `qledger node reload`. A swap with an unknown outcome can be reverted once it is confirmed"
         );
         ensure!(
             self.arguments.allow_contradicted || !is_contradicted(target),
-            "a certificate has contradicted {name}, so nothing was swapped. Name a patched build with --program, or \
-             add --allow-contradicted if validator {validator} has one installed"
+            "a certificate has contradicted {name}, so nothing was swapped. Name a patched build under [executors] of \
+             validator {validator} and run `qledger node reload`, or add --allow-contradicted"
         );
         if original == Some(target) {
             print_progress!("warning: validator {validator} returns to {name}, with the program that its node has now");

@@ -8,7 +8,7 @@ from ... import state as state1
 from ...records import BODY_LAYOUT, MAX_HEIGHT, InvalidInputError, encode_transfer_target
 from ...version2.builders import build_group, encode_hold_target
 from ...version2.execution import execute_block
-from ...version2.protocol import encode_apply, encode_execute
+from ...version2.protocol import EXECUTE_HEADER_LAYOUT, encode_apply, encode_execute
 from ...version2.records import (
     CREDITS_FROZEN,
     DEBITS_FROZEN,
@@ -22,8 +22,9 @@ from ...version2.records import (
     Settings,
     Slot,
 )
-from ...version2.state import AnyState, State, upgrade_state
+from ...version2.state import State, upgrade_state
 from ...version2.write_set import WriteSet, merge_write_sets
+from ...version4.state import AnyState
 from ..replay import Step
 from ..scenario import Scenario as Version1Scenario
 from ..workload import choose_size
@@ -45,6 +46,8 @@ LIMIT_TIME_MS = 1000
 class Scenario(Version1Scenario):
     hello_version = 2
     first_unknown_type = protocol.EXECUTE_2 + 1
+    request_header_size = EXECUTE_HEADER_LAYOUT.size
+    checkpoint_padding_offset = 56
 
     def __init__(self, seed: int, checkpoint_directory: Path, max_account_count: int) -> None:
         super().__init__(seed, checkpoint_directory, max_account_count)
@@ -55,6 +58,9 @@ class Scenario(Version1Scenario):
     def generate_conversations(self) -> Iterator[list[Step]]:
         yield from super().generate_conversations()
         self._mutation_probability = 0.0
+        yield from self._generate_limit_conversations()
+
+    def _generate_limit_conversations(self) -> Iterator[list[Step]]:
         match self._seed % LIMIT_SEED_INTERVAL:
             case 0:
                 yield self._record_conversation(self._build_limit_state(0), self._record_group_limit)
@@ -88,7 +94,7 @@ class Scenario(Version1Scenario):
 
     def _get_upgraded_state(self) -> State:
         """The caller must not mutate the result. If the upgrade fails (V6), end the conversation with that failure."""
-        state = self._executor.state
+        state = self._executor.get_earlier_state()
         try:
             return state if isinstance(state, State) else upgrade_state(state)
         except InvalidInputError:

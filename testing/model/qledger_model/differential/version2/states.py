@@ -22,7 +22,7 @@ from ...version2.records import (
     Slot,
     compute_payment_hash,
 )
-from ...version2.state import AnyState, State
+from ...version2.state import AnyState, LedgerState, State
 from ...version2.write_set import WriteSet
 from .. import workload as workload1
 from ..workload import choose_size
@@ -52,16 +52,16 @@ def generate_account(random: Random, extreme_probability: float) -> Account:
     return Account(key, random.choice((0, 1, 100, 2**32)), entry_count, attributes | random.randrange(16) << 12)
 
 
-def generate_settings(random: Random, state: State) -> Settings:
+def choose_authority(random: Random, state: LedgerState, member_id: int) -> int:
     account_count = len(state.accounts)
+    if random.random() < 0.1:
+        return random.choice((account_count, NO_ACCOUNT))
+    candidates = [random.randrange(random.choice((min(account_count, 3), account_count))) for _ in range(8)]
+    # V14: an authority that belongs to another member cannot act.
+    return max(candidates, key=lambda account_id: state.accounts[account_id].member in (0, member_id))
 
-    def choose_authority(member_id: int) -> int:
-        if random.random() < 0.1:
-            return random.choice((account_count, NO_ACCOUNT))
-        candidates = [random.randrange(random.choice((min(account_count, 3), account_count))) for _ in range(8)]
-        # V14: an authority that belongs to another member cannot act.
-        return max(candidates, key=lambda account_id: state.accounts[account_id].member in (0, member_id))
 
+def generate_settings(random: Random, state: LedgerState) -> Settings:
     def choose_quota(count: int) -> int:
         return random.choice((0, count, count + 1, count + choose_size(random, 300), 2**31, MAX_U32, MAX_U32))
 
@@ -69,9 +69,9 @@ def generate_settings(random: Random, state: State) -> Settings:
     return Settings(
         random.choice((1, 2, 3, 5, 20, 20, MAX_LIFETIME, 10_000, LIFETIME_LIMIT, LIFETIME_LIMIT)),
         choose_quota(state.hold_counts[random.choice(COMMON_MEMBER_IDS)]),
-        choose_authority(0),
+        choose_authority(random, state, 0),
         tuple(
-            Member(choose_authority(member_id), choose_quota(state.opened_counts[member_id]))
+            Member(choose_authority(random, state, member_id), choose_quota(state.opened_counts[member_id]))
             for member_id in member_ids
         ),
     )
@@ -124,11 +124,11 @@ class StateGenerator:
         payment_heights = sorted(random.choice(heights) for _ in payment_ids)
         return list(map(Payment, payment_heights, (compute_payment_hash(*payment_id) for payment_id in payment_ids)))
 
-    def _generate_slots(self, state: State, slot_count: int) -> list[Slot]:
+    def _generate_slots(self, state: LedgerState, slot_count: int) -> list[Slot]:
         """Return free slots and holds that `state` does not have (V25)."""
         random = self._random
         slots = [FREE_SLOT] * slot_count
-        hold_ids = set(state.slot_indexes)
+        hold_ids = {(slot.sender, slot.reference) for _, slot in state.list_occupied_slots()}
         hold_probability = random.choice((0.1, 0.7, 1)) if len(state.accounts) > 1 else 0
         for index in range(slot_count):
             if random.random() < hold_probability:
@@ -160,6 +160,11 @@ class StateGenerator:
             for _ in range(choose_size(random, 3000) - 1)
         ]
 
+        changes, hold_changes = self._generate_ledger_changes(state)
+        return WriteSet(new_height, payments_after, changes, transaction_ids, payments, hold_changes)
+
+    def _generate_ledger_changes(self, state: LedgerState) -> tuple[list[Change], list[HoldChange]]:
+        random = self._random
         indexes = self._choose_indexes(len(state.slots))
         slots = [state.slots[index] for index in indexes if index < len(state.slots) and random.random() < 0.8]
         slots += self._generate_slots(state, len(indexes) - len(slots))
@@ -170,7 +175,7 @@ class StateGenerator:
             supply, slots = state.supply, []
         changes = self._generate_changes(state, MAX_U64 - supply)
         hold_changes = list(map(HoldChange, indexes, slots))
-        return WriteSet(new_height, payments_after, changes, transaction_ids, payments, hold_changes)
+        return changes, hold_changes
 
     def _choose_indexes(self, record_count: int) -> list[int]:
         """Return ascending indexes of records to replace, then of records to append."""
@@ -179,7 +184,7 @@ class StateGenerator:
         replaced = random.sample(range(record_count), min(record_count, choose_size(random, max_count) - 1))
         return [*sorted(replaced), *range(record_count, record_count + choose_size(random, max_count) - 1)]
 
-    def _generate_changes(self, state: State, max_supply_increase: int) -> list[Change]:
+    def _generate_changes(self, state: LedgerState, max_supply_increase: int) -> list[Change]:
         account_ids = self._choose_indexes(len(state.accounts))
         available_amount = max_supply_increase + sum(
             state.accounts[account_id].balance for account_id in account_ids if account_id < len(state.accounts)

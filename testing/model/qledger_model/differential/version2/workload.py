@@ -1,12 +1,14 @@
 """Random blocks of every kind, biased towards collisions and the boundaries in the specification."""
 
+from abc import ABC, abstractmethod
 from functools import cache
 from random import Random
+from typing import Generic
 
 from ...records import BODY_LAYOUT, MAX_LIFETIME, MAX_U64, NO_ACCOUNT, encode_transfer_target
 from ...version2.builders import build_group, derive_key, encode_hold_target, set_group_hash
 from ...version2.edge_keys import list_unusable_keys, list_usable_keys
-from ...version2.execution import BlockExecution
+from ...version2.execution import AnyLedgerState, BlockExecution, LedgerExecution
 from ...version2.records import FREE_SLOT, LIFETIME_LIMIT, Body, Kind, Settings, Slot, encode_u32
 from ...version2.state import State
 from ..workload import MAX_REPLAY_CANDIDATES, choose_size, flip_random_bit
@@ -40,28 +42,30 @@ def list_edge_keys() -> list[bytes]:
     return [key for keys in (list_unusable_keys() | list_usable_keys()).values() for key in keys]
 
 
-class BlockGenerator:
+def choose_adjacent(random: Random, *values: int) -> int:
+    return (random.choice(values) + random.choice((-1, 0, 1))) % 2**64
+
+
+class LedgerBlockGenerator(ABC, Generic[AnyLedgerState]):
     """Generates one block. It executes each body on a copy of the state, so that later bodies can depend on it."""
 
+    kinds: tuple[int, ...] = KINDS
+    frequent_kind_sets: tuple[tuple[int, ...], ...] = FREQUENT_KIND_SETS
     # Adds the boundaries of V28 and V29, whatever the block's rule version.
     has_version3_cases = False
 
     def __init__(
         self,
         random: Random,
-        state: State,
-        chain_id: bytes,
-        settings: Settings,
+        execution: LedgerExecution[AnyLedgerState],
         payment_ids: list[PaymentId],
         replay_candidates: list[list[Body]],
     ) -> None:
         """The generator reads and extends `payment_ids` and `replay_candidates`, which hold those of earlier blocks."""
-        self.height = state.height + 1
-        self.time_ms = random.choice((0, 1, MAX_U64, *[min(random.choices(TIMES_MS, k=2))] * 17))
-        self.settings = settings
+        self.height, self.time_ms, self.settings = execution.height, execution.time_ms, execution.settings
         self._random = random
-        self._state = state.copy()
-        self._execution = BlockExecution(self._state, chain_id, self.time_ms, settings)
+        self._state = state = execution.state
+        self._execution = execution
         self._execution.release_expired_holds()
         self._payment_ids = payment_ids
         self._replay_candidates = replay_candidates
@@ -73,10 +77,21 @@ class BlockGenerator:
         self._hot_probability = random.choice((0, 0.01, 0.5, 1))
         self._hot_ids = [random.randrange(len(state.accounts)) for _ in range(choose_size(random, 64))]
         self._expiry_offset_limit = random.choice((1, 3, 20, 20, 300, LIFETIME_LIMIT))
-        frequent_kinds, rare_weight = random.choice(FREQUENT_KIND_SETS), random.choice((0, 0.0002, 0.02))
-        self._kind_weights = [1 if kind in frequent_kinds else rare_weight for kind in KINDS]
+        frequent_kinds, rare_weight = random.choice(self.frequent_kind_sets), random.choice((0, 0.0002, 0.02))
+        self._kind_weights = [1 if kind in frequent_kinds else rare_weight for kind in self.kinds]
         self._previous_recipient = 0
         self._previous_hold = FREE_SLOT
+
+    @abstractmethod
+    def _build_body(self, kind: int, is_unique: bool, sender: int, value: int, reference: bytes, target: bytes) -> Body:
+        """Add the fields that decide in which blocks a body is valid."""
+
+    @abstractmethod
+    def _inject_window_case(self, body: Body, is_upper_bound: bool) -> Body:
+        """Move `body` to the upper or the lower bound of its validity."""
+
+    def _choose_expires_ms(self) -> int:
+        return choose_expires_ms(self._random)
 
     def generate_bodies(self, body_count: int) -> list[bytes]:
         """The last group may be incomplete."""
@@ -86,7 +101,7 @@ class BlockGenerator:
             if candidates and random.random() < self._collision_probability / 2:
                 bodies = random.choice((candidates[-1], random.choice(candidates)))
             else:
-                (kind,) = random.choices(KINDS, self._kind_weights)
+                (kind,) = random.choices(self.kinds, self._kind_weights)
                 if kind in (Kind.POST, Kind.VOID) and not self._state.slot_indexes and random.random() < 0.9:
                     kind = Kind.HOLD
                 bodies = self._generate_group() if kind == Kind.LEG else [self._generate_single_body(kind)]
@@ -96,7 +111,7 @@ class BlockGenerator:
         del candidates[:-MAX_REPLAY_CANDIDATES]
         return [body.encode() for body in block[:body_count]]
 
-    def _generate_single_body(self, kind: Kind) -> Body:
+    def _generate_single_body(self, kind: int) -> Body:
         is_unique = kind > Kind.ROTATE_KEY or self._random.random() >= self._version1_probability
         body = self._generate_body(kind, is_unique, self._collision_probability)
         if self.has_version3_cases and self._random.random() < 0.7:
@@ -107,7 +122,7 @@ class BlockGenerator:
 
     def _inject_version3_case(self, body: Body) -> Body:
         random = self._random
-        if not body.is_unique:
+        if body.version == 1:
             return body._replace(reference=random.choice((bytes(16), flip_random_bit(random, bytes(16), 0, 16))))
         if body.kind == Kind.FREEZE:
             masked = random.choice((4, 6, 8, 9))
@@ -143,16 +158,26 @@ class BlockGenerator:
                 return [*prefix, self._generate_single_body(Kind.TRANSFER), legs[index], *suffix]
             case 5:
                 start = random.choice((0, 88))
-                leg = Body.decode(flip_random_bit(random, legs[index].encode(), start, BODY_LAYOUT.size))
+                leg = legs[index].decode(flip_random_bit(random, legs[index].encode(), start, BODY_LAYOUT.size))
                 return [*prefix, leg, *suffix]
             case _:  # The right hash, with another version, kind, leg_index or leg_count.
-                leg = Body.decode(flip_random_bit(random, legs[index].encode(), *random.choice(((0, 2), (84, 88)))))
+                leg = legs[index].decode(
+                    flip_random_bit(random, legs[index].encode(), *random.choice(((0, 2), (84, 88))))
+                )
                 return set_group_hash([*prefix, leg, *suffix])
 
     def _choose_account(self) -> int:
         if self._random.random() < self._hot_probability:
             return self._random.choice((self._random.choice(self._hot_ids), len(self._state.accounts) - 1))
         return self._random.randrange(len(self._state.accounts))
+
+    def _choose_recipient(self, sender: int) -> int:
+        recipient = self._choose_account()
+        return (recipient + 1) % len(self._state.accounts) if recipient == sender else recipient
+
+    def _list_amount_bounds(self, body: Body) -> list[int]:
+        balances = self._get_balance(body.sender), self._get_balance(body.recipient)
+        return [0, 0, body.value, MAX_U64 - self._state.supply, *balances]
 
     def _get_member_account(self, member_id: int) -> int:
         return self.settings.get_member(member_id).account if self.settings.has_member(member_id) else 0
@@ -179,7 +204,7 @@ class BlockGenerator:
             options += [recent_id, random.choice(self._payment_ids)]
         return random.choice(options)
 
-    def _generate_body(self, kind: Kind, is_unique: bool, collision_probability: float) -> Body:
+    def _generate_body(self, kind: int, is_unique: bool, collision_probability: float) -> Body:
         random = self._random
         # Spending a whole balance that was just received makes the outcome depend on the previous body.
         drains = random.random() < self._drain_probability
@@ -191,20 +216,12 @@ class BlockGenerator:
             sender, reference = self._choose_used_payment_id()
         sender, value, target = self._choose_fields(kind, sender, drains)
         self._payment_ids.append((sender, reference))
+        return self._build_body(kind, is_unique, sender, value, reference, target)
 
-        max_lifetime = self.settings.max_lifetime if is_unique else MAX_LIFETIME
-        expiry = self.height + random.randrange(min(max_lifetime, self._expiry_offset_limit))
-        oldest_height = max(self._state.payments_after, expiry - LIFETIME_LIMIT)
-        version, lifetime = (2, expiry - random.choice((oldest_height, self.height - 1))) if is_unique else (1, 0)
-        return Body(version, kind, lifetime, sender, value, expiry, 0, reference, self._get_key(sender), target)
-
-    def _choose_fields(self, kind: Kind, sender: int, drains: bool) -> tuple[int, int, bytes]:
+    def _choose_fields(self, kind: int, sender: int, drains: bool) -> tuple[int, int, bytes]:
         """Return (sender, value, target) that are likely to settle. An authority or a hold may replace `sender`."""
         random, accounts = self._random, self._state.accounts
-        recipient = self._choose_account()
-        if recipient == sender:
-            recipient = (recipient + 1) % len(accounts)
-        self._previous_recipient = recipient
+        self._previous_recipient = recipient = self._choose_recipient(sender)
         amount = self._get_balance(recipient if kind == Kind.DEFUND else sender) if drains else random.randint(1, 100)
         new_key, member_id = random.choice(list_ordinary_keys()), random.choice(COMMON_MEMBER_IDS[1:])
         match kind:
@@ -226,7 +243,7 @@ class BlockGenerator:
             case Kind.FUND | Kind.DEFUND:
                 return self.settings.issuer, amount, encode_transfer_target(recipient)
             case Kind.HOLD:
-                return sender, amount, encode_hold_target(recipient, choose_expires_ms(random))
+                return sender, amount, encode_hold_target(recipient, self._choose_expires_ms())
             case Kind.POST | Kind.VOID:
                 hold = self._choose_hold()
                 amount = random.choice((hold.amount, random.randint(1, hold.amount + 1))) if kind == Kind.POST else 0
@@ -240,9 +257,6 @@ class BlockGenerator:
         boundary_id = random.choice((0, len(state.accounts) - 1, len(state.accounts), 2**31, NO_ACCOUNT))
         account_id = random.choice((authority, boundary_id, body.sender))
 
-        def choose_adjacent(*values: int) -> int:
-            return (random.choice(values) + random.choice((-1, 0, 1))) % 2**64
-
         match random.randrange(13):
             case 0:
                 return body._replace(sender=account_id, key=self._get_key(account_id))
@@ -253,20 +267,48 @@ class BlockGenerator:
             case 1 | 2:
                 return body._replace(target=encode_u32(account_id) + body.target[4:])
             case 3 | 4 | 5:
-                balances = self._get_balance(body.sender), self._get_balance(body.recipient)
-                return body._replace(value=choose_adjacent(0, 0, body.value, MAX_U64 - state.supply, *balances))
+                return body._replace(value=choose_adjacent(random, *self._list_amount_bounds(body)))
             case 6:
-                return body._replace(deadline_ms=choose_adjacent(0, self.time_ms, self.time_ms))
-            case 7:
-                offset = random.choice((0, settings.max_lifetime - 1, MAX_LIFETIME - 1))
-                expiry = choose_adjacent(self.height + offset)
-                lifetime = (expiry - body.unused_through) % 2**16 if body.is_unique else 0
-                return body._replace(lifetime=lifetime, expiry_height=expiry)
-            case 8:
-                unused_through = choose_adjacent(0, self.height, state.payments_after, state.payments_after)
-                return body._replace(lifetime=(body.expiry_height - unused_through) % 2**16)
+                return body._replace(deadline_ms=choose_adjacent(random, 0, self.time_ms, self.time_ms))
+            case 7 | 8 as case_index:
+                return self._inject_window_case(body, is_upper_bound=case_index == 7)
             case 9:
                 return body._replace(key=flip_random_bit(random, body.key, 0, len(body.key)))
             case _:
                 start, end = random.choice(((0, 4), (8, 16), (80, BODY_LAYOUT.size), (0, BODY_LAYOUT.size)))
-                return Body.decode(flip_random_bit(random, body.encode(), start, end))
+                return body.decode(flip_random_bit(random, body.encode(), start, end))
+
+
+class BlockGenerator(LedgerBlockGenerator[State]):
+    """A block of version 2 or 3."""
+
+    def __init__(
+        self,
+        random: Random,
+        state: State,
+        chain_id: bytes,
+        settings: Settings,
+        payment_ids: list[PaymentId],
+        replay_candidates: list[list[Body]],
+    ) -> None:
+        time_ms = random.choice((0, 1, MAX_U64, *[min(random.choices(TIMES_MS, k=2))] * 17))
+        execution = BlockExecution(state.copy(), chain_id, time_ms, settings)
+        super().__init__(random, execution, payment_ids, replay_candidates)
+
+    def _build_body(self, kind: int, is_unique: bool, sender: int, value: int, reference: bytes, target: bytes) -> Body:
+        random = self._random
+        max_lifetime = self.settings.max_lifetime if is_unique else MAX_LIFETIME
+        expiry = self.height + random.randrange(min(max_lifetime, self._expiry_offset_limit))
+        oldest_height = max(self._state.payments_after, expiry - LIFETIME_LIMIT)
+        version, lifetime = (2, expiry - random.choice((oldest_height, self.height - 1))) if is_unique else (1, 0)
+        return Body(version, kind, lifetime, sender, value, expiry, 0, reference, self._get_key(sender), target)
+
+    def _inject_window_case(self, body: Body, is_upper_bound: bool) -> Body:
+        random, payments_after = self._random, self._state.payments_after
+        if is_upper_bound:
+            offset = random.choice((0, self.settings.max_lifetime - 1, MAX_LIFETIME - 1))
+            expiry = choose_adjacent(random, self.height + offset)
+            lifetime = (expiry - body.unused_through) % 2**16 if body.is_unique else 0
+            return body._replace(lifetime=lifetime, expiry_height=expiry)
+        unused_through = choose_adjacent(random, 0, self.height, payments_after, payments_after)
+        return body._replace(lifetime=(body.expiry_height - unused_through) % 2**16)

@@ -30,7 +30,7 @@ from .structure_cases import build_version1_state
 def build_small_state() -> State:
     """Height 5, `payments_after` 2, two accounts, two buckets in each window, one hold and a supply of 2,010."""
     window, payments = ({key: build_bucket(f"bucket {key}", 1) for key in keys} for keys in ((7, 9), (4, 5)))
-    return State(5, build_accounts(2), window, 2, payments, [build_slot(0, 0, 1)])
+    return State(5, build_accounts(2), window, 2, payments, slots=[build_slot(0, 0, 1)])
 
 
 def generate_invalid_checkpoints() -> Iterator[Vector]:

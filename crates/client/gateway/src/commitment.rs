@@ -1,0 +1,72 @@
+//! The message to which a payment's transfer commits by a salted hash (O15). The hash is no part of the order's key,
+//! so it has no effect on whether an id is paid.
+
+use anyhow::Result;
+use qledger_types::{Hash, MessageHash, Reference, SigningKey};
+use serde::Serialize;
+use sha2::{Digest, Sha256};
+use utoipa::ToSchema;
+
+use crate::record::Record;
+
+/// It is valid in no signature domain of the ledger.
+const SECRET_LABEL: &[u8] = b"qledger-gateway-salt-v1";
+
+/// An Ed25519 signature is deterministic, so every instance and every journal derives the same salts from the key.
+pub struct SaltSecret([u8; 32]);
+
+impl SaltSecret {
+    pub fn derive_from_key(key: &dyn SigningKey) -> Result<Self> {
+        Ok(Self(Sha256::digest(key.sign_message(SECRET_LABEL)?.0).into()))
+    }
+
+    pub fn derive_salt(&self, reference: Reference) -> Hash {
+        Hash(Sha256::new().chain_update(self.0).chain_update(reference.0).finalize().into())
+    }
+}
+
+/// The inputs of `qledger message verify`.
+#[derive(Serialize, ToSchema)]
+pub struct Commitment {
+    message: String,
+    #[schema(value_type = String)]
+    salt: Hash,
+    /// Only for a settled incoming payment: whether its transaction is the offered one, with the hash of this message
+    /// and a return's link. It is false for a leg of a net group.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    is_verified: Option<bool>,
+}
+
+impl Commitment {
+    /// `None` if the directory refused the payment.
+    pub fn from_record(record: &Record) -> Option<Self> {
+        let receipt =
+            record.decision.as_ref().filter(|_| record.is_settled()).and_then(|decision| decision.receipt.as_ref());
+        let is_verified =
+            record.offered_transaction_ids.zip(receipt).map(|(ids, receipt)| ids.contains(&receipt.transaction_id));
+        Some(Self { message: encode_message(record), salt: record.salt?, is_verified })
+    }
+}
+
+/// A JSON array of only those fields that a resend must keep, so a lost journal derives the same message.
+fn encode_message(Record { instruction, payer_bic, payee_bic, transfer, .. }: &Record) -> String {
+    let [debtor, creditor] = [&instruction.debtor, &instruction.creditor].map(|party| (&party.name, &party.iban));
+    let original = instruction.return_of.as_ref().map(|original| (&original.id, &original.reason_code));
+    let fields = (
+        payer_bic,
+        &instruction.id,
+        payee_bic,
+        &instruction.currency,
+        transfer.map(|transfer| transfer.amount.to_string()),
+        debtor,
+        creditor,
+        &instruction.end_to_end_id,
+        &instruction.remittance,
+        original,
+    );
+    serde_json::to_string(&fields).expect("the fields contain no map")
+}
+
+pub fn compute_message_hash(record: &Record) -> MessageHash {
+    record.salt.map_or(MessageHash::ZERO, |salt| MessageHash::from_message(&salt.0, encode_message(record).as_bytes()))
+}

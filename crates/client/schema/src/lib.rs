@@ -1,0 +1,42 @@
+//! The JSON and binary types of the HTTP API (`docs/reference/api.md`), shared by the server and its clients.
+
+mod amount;
+mod ancestry;
+mod banking;
+mod binary;
+mod cutoff;
+mod error;
+mod export;
+mod ledger;
+mod payment;
+mod payment_view;
+mod receipt_meaning;
+mod request;
+mod restart;
+mod result_proofs;
+mod slot;
+mod state_proof;
+mod status;
+mod stream;
+mod transaction;
+
+pub use amount::*;
+pub use ancestry::*;
+pub use banking::*;
+pub use binary::*;
+pub use cutoff::*;
+pub use error::*;
+pub use export::*;
+pub use ledger::*;
+pub use payment::*;
+pub use payment_view::*;
+pub use qledger_types::{ExecutorState, NodeState};
+pub use receipt_meaning::*;
+pub use request::*;
+pub use restart::*;
+pub use result_proofs::*;
+pub use slot::*;
+pub use state_proof::*;
+pub use status::*;
+pub use stream::*;
+pub use transaction::*;

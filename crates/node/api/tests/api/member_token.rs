@@ -1,0 +1,119 @@
+//! The verifying client with a member's token, also against nodes that lie.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use qledger_api::ApiConfig;
+use qledger_client::{Client, ClientOptions, ConnectionOptions, RawClient, StateLocation, StreamEvent};
+use qledger_schema::{Outcome, Refusal, StreamCursor, decode_own_receipts, encode_own_receipts};
+use qledger_types::{AccountId, Genesis, Member, Rules};
+
+use crate::fixture::{INITIAL_BALANCE, LONG_WAIT, TestNode, build_rules};
+use crate::lying_node::{replace_field, start_lying_node};
+
+const TOKEN: &str = "0123456789abcdef0123456789abcdef";
+/// The member's only account.
+const OWN: AccountId = 3;
+
+/// The node has two blocks. In each, `OWN` pays 5 and receives 7, and another account pays a third.
+async fn start_node() -> (Arc<TestNode>, RawClient) {
+    let members = vec![Member { name: "bank".into(), account: Some(OWN), account_quota: 0 }];
+    let node = TestNode::with_rules(Rules { members, ..build_rules() });
+    for _ in 0..2 {
+        let transfers =
+            [(OWN, 4, 5), (5, 6, 1), (4, OWN, 7)].map(|(from, to, amount)| node.sign_transfer(from, to, amount));
+        node.finalize_block(&transfers, Vec::new()).await;
+    }
+    let path = node.directory.path().join("tokens");
+    std::fs::write(&path, format!("bank {TOKEN}\n")).unwrap();
+    let address = node.start_server(ApiConfig { tokens_file: Some(path), ..ApiConfig::default() }).await;
+    (node, RawClient::new(&format!("http://{address}"), &ConnectionOptions::default()).unwrap())
+}
+
+fn build_client(node: &TestNode, nodes: &[&RawClient], timeout: std::time::Duration) -> Client {
+    let urls = Vec::from_iter(nodes.iter().map(|node| node.get_url().to_owned()));
+    let connection = ConnectionOptions { token: Some(TOKEN.into()), ..ConnectionOptions::default() };
+    let options = ClientOptions { timeout, connection, state: StateLocation::Memory, ..ClientOptions::default() };
+    Client::new(Genesis::clone(&node.genesis), &urls, options).unwrap()
+}
+
+/// A call to a node that only lies fails at this timeout, however slow the machine is.
+const LIAR_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(2);
+
+#[tokio::test(flavor = "multi_thread")]
+async fn client_refuses_a_changed_balance_and_a_certificate_below_a_third() {
+    let (node, api) = start_node().await;
+    let account = build_client(&node, &[&api], LONG_WAIT).get_account(OWN).await.unwrap();
+    assert_eq!((account.balance.0, account.proof), (INITIAL_BALANCE + 4, None));
+
+    let liar = start_lying_node(&api, |_, body| replace_field(body, "/balance", "1".into())).await;
+    assert!(build_client(&node, &[&liar], LIAR_TIMEOUT).get_account(OWN).await.is_err());
+    node.first_read_signer.store(2, Ordering::SeqCst);
+    assert!(build_client(&node, &[&api], LIAR_TIMEOUT).get_account(OWN).await.is_err());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn stream_does_not_omit_a_settlement_that_a_node_withholds() {
+    let (node, api) = start_node().await;
+    let omit_second_block = |path: &str, body: &mut Vec<u8>| {
+        if let Some(mut proof) = decode_own_receipts(body).filter(|_| path.contains("/2/")) {
+            proof.receipts.clear();
+            *body = encode_own_receipts(&proof);
+        }
+    };
+    let liar = start_lying_node(&api, omit_second_block).await;
+    let mut stream = build_client(&node, &[&liar, &api], LONG_WAIT).open_own_stream(&[OWN], StreamCursor::FIRST);
+    let mut receipts = Vec::new();
+    while stream.get_cursor().height < 3 {
+        if let StreamEvent::Receipt(receipt) = stream.read_event().await.unwrap() {
+            receipts.push((receipt.index, receipt.from_balance.is_some(), receipt.to_balance.is_some()));
+        }
+    }
+    assert_eq!(receipts, [(0, true, false), (2, false, true)].repeat(2));
+
+    let second_block = StreamCursor { height: 2, index: 0 };
+    assert!(
+        build_client(&node, &[&liar], LIAR_TIMEOUT).open_own_stream(&[OWN], second_block).read_event().await.is_err()
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn test_bug_1800_own_stream_needs_only_one_reachable_node() {
+    let (node, api) = start_node().await;
+    // It never accepts a connection.
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let unresponsive = RawClient::new(&url, &ConnectionOptions::default()).unwrap();
+    let mut stream =
+        build_client(&node, &[&api, &unresponsive], LONG_WAIT).open_own_stream(&[OWN], StreamCursor::FIRST);
+    assert!(matches!(stream.read_event().await.unwrap(), StreamEvent::Receipt(receipt) if receipt.from == OWN));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn test_bug_1802_refusal_of_whole_blocks_does_not_weaken_a_stream() {
+    let (node, api) = start_node().await;
+    let mut stream = build_client(&node, &[&api], LONG_WAIT).open_stream(&[OWN], StreamCursor::FIRST);
+    assert!(stream.read_event().await.unwrap_err().is_forbidden());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn test_bug_1804_forged_foreign_order_is_searched_once_whether_or_not_it_exists() {
+    let (node, api) = start_node().await;
+    let (paid, unsent, own) = (node.sign_transfer(5, 6, 2), node.sign_transfer(5, 6, 3), node.sign_transfer(OWN, 4, 1));
+    node.finalize_block(&[paid], Vec::new()).await;
+    let options = ConnectionOptions { token: Some(TOKEN.into()), ..ConnectionOptions::default() };
+    let api = RawClient::new(api.get_url(), &options).unwrap();
+    let [paid, unsent] = [paid, unsent].map(|mut forged| {
+        forged.signature.0[0] ^= 1;
+        forged
+    });
+    for forged in [paid, unsent] {
+        assert_eq!(
+            node.submit_batch(&api, &[forged], std::time::Duration::ZERO).await,
+            [Outcome::Refused(Refusal::Forbidden)]
+        );
+        assert_eq!(node.searched_count.swap(0, Ordering::SeqCst), 1);
+    }
+    node.submit_batch(&api, &[unsent, own, paid], std::time::Duration::ZERO).await;
+    assert_eq!(*node.intake.lock(), [own]);
+}

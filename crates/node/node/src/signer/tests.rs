@@ -1,0 +1,170 @@
+//! A remote signer and its client over real connections.
+
+use std::net::TcpStream;
+use std::sync::Arc;
+use std::time::Duration;
+
+use qledger_signer::Request;
+use qledger_test_support::poll_blocking;
+use qledger_types::testing::{DEFAULT_STAKES, build_genesis, derive_validator_key};
+use qledger_types::{Domain, Hash, SigningKey};
+
+use super::client::ClientTimeouts;
+use super::server::ServerTimeouts;
+use super::{NodeReport, RemoteSigner, RemoteSignerConfig, ServerOptions, SignerServer};
+use crate::key_file::generate_key;
+
+const TIMEOUT: Duration = Duration::from_secs(60);
+/// Does not expire during a test.
+const SERVER_TIMEOUT: Duration = Duration::from_secs(3600);
+
+/// Makes this test binary the built-in guard, before the test harness reads its arguments.
+#[used]
+// SAFETY: the C library calls each entry of this section before `main`, with these arguments.
+#[unsafe(link_section = ".init_array")]
+static GUARD_ENTRY: extern "C" fn(libc::c_int, *const *const libc::c_char) = {
+    extern "C" fn run_guard(argument_count: libc::c_int, arguments: *const *const libc::c_char) {
+        // SAFETY: `arguments` holds `argument_count` C strings.
+        let is_equal = |index, expected| unsafe { std::ffi::CStr::from_ptr(*arguments.add(index)) } == expected;
+        if argument_count == 3 && is_equal(1, c"guard") && is_equal(2, c"run") {
+            std::process::exit((qledger_guard::run() != std::process::ExitCode::SUCCESS).into());
+        }
+    }
+    run_guard
+};
+
+fn start_server() -> (RemoteSignerConfig, Hash, tempfile::TempDir) {
+    start_server_with_silence_timeout(SERVER_TIMEOUT)
+}
+
+fn start_server_with_silence_timeout(silence: Duration) -> (RemoteSignerConfig, Hash, tempfile::TempDir) {
+    let (directory, genesis) = (tempfile::tempdir().unwrap(), build_genesis(&DEFAULT_STAKES, Hash::ZERO, 1));
+    let (client_key_path, chain_id) = (directory.path().join("client.key"), genesis.compute_chain_id());
+    let options = ServerOptions {
+        genesis,
+        key: Arc::new(derive_validator_key(0)),
+        data_directory: directory.path().join("data"),
+        listen_address: ([127, 0, 0, 1], 0).into(),
+        client_keys: [client_key_path.clone(), directory.path().join("spare.key")]
+            .map(|path| generate_key(&path).unwrap().get_public_key())
+            .into(),
+        guard: crate::guard::select_program(None).unwrap(),
+    };
+    let validator_key = options.key.get_public_key();
+    let mut server = SignerServer::bind(options).unwrap();
+    Arc::get_mut(&mut server).unwrap().timeouts = ServerTimeouts { handshake: SERVER_TIMEOUT, silence };
+    let address = server.get_local_address().unwrap().to_string();
+    std::thread::spawn(move || server.serve_connections());
+    (RemoteSignerConfig { address, validator_key, client_key_path }, chain_id, directory)
+}
+
+/// A busy machine can exceed the default timeouts.
+fn build_client(config: &RemoteSignerConfig, chain_id: Hash) -> RemoteSigner {
+    let mut client = RemoteSigner::new(config, chain_id).unwrap();
+    client.timeouts = ClientTimeouts { key: TIMEOUT, consensus: TIMEOUT, loss: TIMEOUT };
+    client
+}
+
+#[track_caller]
+fn assert_start_fails(config: &RemoteSignerConfig, chain_id: Hash, expected: &str) {
+    let error = build_client(config, chain_id).send_request(&Request::Start).unwrap_err();
+    assert!(error.to_string().contains(expected), "{error}");
+}
+
+#[test]
+fn both_ends_check_the_other_key_and_the_chain() {
+    let (config, chain_id, directory) = start_server();
+    let client_key_path = directory.path().join("other.key");
+    let validator_key = generate_key(&client_key_path).unwrap().get_public_key();
+    assert_start_fails(&RemoteSignerConfig { client_key_path, ..config.clone() }, chain_id, "is not a --client-key");
+    assert_start_fails(&RemoteSignerConfig { validator_key, ..config.clone() }, chain_id, "signer.validator_key");
+    assert_start_fails(&config, Hash::ZERO, "the node's chain is 0000");
+}
+
+#[test]
+fn key_connection_signs_batch_headers_but_no_consensus_message() {
+    let (config, chain_id, _directory) = start_server();
+    let signer = build_client(&config, chain_id);
+    let expected = Ok(derive_validator_key(0).sign(Domain::Batch, &chain_id, b"header"));
+    let sign_payload = |domain: Domain| signer.sign_message(&domain.build_message(&chain_id, b"header"));
+    signer.send_heartbeat(NodeReport::default()).unwrap();
+    assert_eq!(sign_payload(Domain::Batch), expected);
+    for domain in [Domain::Vote, Domain::Proposal, Domain::Timeout, Domain::RecoveryStatement, Domain::Transaction] {
+        assert!(sign_payload(domain).unwrap_err().0.contains("neither a batch header nor"), "{domain:?}");
+    }
+}
+
+#[test]
+fn second_process_with_one_client_key_is_served_only_after_the_first_has_left() {
+    let (config, chain_id, _directory) = start_server();
+    let first = build_client(&config, chain_id);
+    first.send_request(&Request::Start).unwrap();
+    let second = build_client(&config, chain_id);
+    assert!(
+        second.send_request(&Request::Start).unwrap_err().to_string().contains("another process with this client key")
+    );
+    first.send_request(&Request::Start).unwrap();
+    drop(first);
+    poll_blocking("the second node's admission", TIMEOUT, || second.send_request(&Request::Start).is_ok());
+}
+
+#[test]
+fn second_process_with_one_client_key_replaces_a_silent_one() {
+    let (config, chain_id, _directory) = start_server_with_silence_timeout(Duration::ZERO);
+    let [first, second] = [(); 2].map(|()| build_client(&config, chain_id));
+    first.send_request(&Request::Start).unwrap();
+    second.send_request(&Request::Start).unwrap();
+    first.send_request(&Request::Start).unwrap_err();
+}
+
+#[test]
+fn only_the_assigned_node_is_served() {
+    let (config, chain_id, directory) = start_server();
+    let spare_config = RemoteSignerConfig { client_key_path: directory.path().join("spare.key"), ..config.clone() };
+    let [primary, spare] = [&config, &spare_config].map(|config| build_client(config, chain_id));
+    let batch = Domain::Batch.build_message(&chain_id, b"header");
+    let list_permissions =
+        |node: &RemoteSigner| [node.send_request(&Request::GetStatus).is_ok(), node.sign_message(&batch).is_ok()];
+    [&primary, &spare].iter().for_each(|node| node.send_heartbeat(NodeReport::default()).unwrap());
+    assert_eq!([&primary, &spare].map(list_permissions), [[true; 2], [false; 2]]);
+
+    let (first_number, state) = (primary.get_assignment_number(), spare.get_spare_state().unwrap());
+    spare.request_assignment(&state).unwrap();
+    assert_eq!([&primary, &spare].map(list_permissions), [[false; 2], [true; 2]]);
+    assert!(spare.get_assignment_number() > first_number);
+    // Of two spares that have seen one state, only the first is assigned.
+    assert!(primary.request_assignment(&state).unwrap_err().to_string().contains("has just been assigned"));
+    primary.send_heartbeat(NodeReport::default()).unwrap();
+    assert_eq!(primary.get_assignment_number(), None);
+}
+
+#[test]
+fn stored_assignment_holds_while_its_key_is_listed() {
+    let directory = tempfile::tempdir().unwrap();
+    let [first, second] = [1, 2].map(|index| derive_validator_key(index).get_public_key());
+    let open = |client_keys: &[_]| super::assignment::Assignment::open(directory.path(), client_keys);
+    let initial = open(&[first, second]).unwrap();
+    assert_eq!((initial.client_key, &open(&[second, first]).unwrap()), (first, &initial));
+    let replaced = open(&[second]).unwrap();
+    assert!(replaced.client_key == second && replaced.number > initial.number);
+    std::fs::write(directory.path().join("assignment.json"), "{").unwrap();
+    assert!(open(&[second]).unwrap_err().to_string().contains("delete it to assign the first"));
+}
+
+#[test]
+fn idle_connections_do_not_lock_the_node_out() {
+    let (config, chain_id, _directory) = start_server();
+    let _sockets: Vec<_> = (0..100).map(|_| TcpStream::connect(&config.address).unwrap()).collect();
+    build_client(&config, chain_id).send_request(&Request::Start).unwrap();
+}
+
+/// The node allows 10 s for its shutdown, which waits for the current request.
+#[test]
+fn test_bug_874_handshake_with_a_paused_signer_ends_within_the_shutdown_timeout() {
+    let (config, chain_id, _directory) = start_server();
+    let paused_listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let config = RemoteSignerConfig { address: paused_listener.local_addr().unwrap().to_string(), ..config };
+    let (signer, start_time) = (RemoteSigner::new(&config, chain_id).unwrap(), std::time::Instant::now());
+    signer.send_request(&Request::Start).unwrap_err();
+    assert!(start_time.elapsed() < Duration::from_secs(9), "{:?}", start_time.elapsed());
+}

@@ -1,0 +1,144 @@
+//! The challenges SHA-512(R, A, message) of FIPS 180-4, with one message in each lane.
+
+use std::ops::{Add, BitAnd, BitXor};
+
+use crate::SignedMessage;
+use crate::backend::{Backend, MAX_LANE_COUNT, Operation, unroll_loop};
+
+const BLOCK_BYTES: usize = 128;
+
+#[rustfmt::skip]
+const INITIAL_STATE: [u64; 8] = [
+    0x6a09e667f3bcc908, 0xbb67ae8584caa73b, 0x3c6ef372fe94f82b, 0xa54ff53a5f1d36f1,
+    0x510e527fade682d1, 0x9b05688c2b3e6c1f, 0x1f83d9abfb41bd6b, 0x5be0cd19137e2179,
+];
+
+#[rustfmt::skip]
+const ROUND_CONSTANTS: [u64; 80] = [
+    0x428a2f98d728ae22, 0x7137449123ef65cd, 0xb5c0fbcfec4d3b2f, 0xe9b5dba58189dbbc,
+    0x3956c25bf348b538, 0x59f111f1b605d019, 0x923f82a4af194f9b, 0xab1c5ed5da6d8118,
+    0xd807aa98a3030242, 0x12835b0145706fbe, 0x243185be4ee4b28c, 0x550c7dc3d5ffb4e2,
+    0x72be5d74f27b896f, 0x80deb1fe3b1696b1, 0x9bdc06a725c71235, 0xc19bf174cf692694,
+    0xe49b69c19ef14ad2, 0xefbe4786384f25e3, 0x0fc19dc68b8cd5b5, 0x240ca1cc77ac9c65,
+    0x2de92c6f592b0275, 0x4a7484aa6ea6e483, 0x5cb0a9dcbd41fbd4, 0x76f988da831153b5,
+    0x983e5152ee66dfab, 0xa831c66d2db43210, 0xb00327c898fb213f, 0xbf597fc7beef0ee4,
+    0xc6e00bf33da88fc2, 0xd5a79147930aa725, 0x06ca6351e003826f, 0x142929670a0e6e70,
+    0x27b70a8546d22ffc, 0x2e1b21385c26c926, 0x4d2c6dfc5ac42aed, 0x53380d139d95b3df,
+    0x650a73548baf63de, 0x766a0abb3c77b2a8, 0x81c2c92e47edaee6, 0x92722c851482353b,
+    0xa2bfe8a14cf10364, 0xa81a664bbc423001, 0xc24b8b70d0f89791, 0xc76c51a30654be30,
+    0xd192e819d6ef5218, 0xd69906245565a910, 0xf40e35855771202a, 0x106aa07032bbd1b8,
+    0x19a4c116b8d2d0c8, 0x1e376c085141ab53, 0x2748774cdf8eeb99, 0x34b0bcb5e19b48a8,
+    0x391c0cb3c5c95a63, 0x4ed8aa4ae3418acb, 0x5b9cca4f7763e373, 0x682e6ff3d6b2b8a3,
+    0x748f82ee5defb2fc, 0x78a5636f43172f60, 0x84c87814a1f0ab72, 0x8cc702081a6439ec,
+    0x90befffa23631e28, 0xa4506cebde82bde9, 0xbef9a3f7b2c67915, 0xc67178f2e372532b,
+    0xca273eceea26619c, 0xd186b8c721c0c207, 0xeada7dd6cde0eb1e, 0xf57d4f7fee6ed178,
+    0x06f067aa72176fba, 0x0a637dc5a2c898a6, 0x113f9804bef90dae, 0x1b710b35131c471b,
+    0x28db77f523047d84, 0x32caab7b40c72493, 0x3c9ebe0a15c9bebc, 0x431d67c49c100d4c,
+    0x4cc5d4becb3e42b6, 0x597f299cfc657e2a, 0x5fcb6fab3ad6faec, 0x6c44198c4a475817,
+];
+
+/// A 64-bit word in each lane.
+#[derive(Clone, Copy)]
+struct Word<B: Backend>(B, B::Vector);
+
+macro_rules! implement_operator {
+    ($operator:ident, $method:ident, $operation:ident) => {
+        impl<B: Backend> $operator for Word<B> {
+            type Output = Self;
+
+            #[inline(always)]
+            fn $method(self, other: Self) -> Self {
+                Self(self.0, self.0.combine_vectors(Operation::$operation, self.1, other.1))
+            }
+        }
+    };
+}
+
+implement_operator!(Add, add, Add);
+implement_operator!(BitAnd, bitand, And);
+implement_operator!(BitXor, bitxor, Xor);
+
+impl<B: Backend> Word<B> {
+    #[inline(always)]
+    fn shift_right(self, count: u64) -> Self {
+        Self(self.0, self.0.combine_vectors(Operation::ShiftRight, self.1, self.0.broadcast_word(count)))
+    }
+
+    #[inline(always)]
+    fn rotate_right(self, count: u64) -> Self {
+        let high_bits = self.0.combine_vectors(Operation::ShiftLeft, self.1, self.0.broadcast_word(64 - count));
+        Self(self.0, self.0.combine_vectors(Operation::Or, high_bits, self.shift_right(count).1))
+    }
+}
+
+/// Returns each digest as a little-endian integer.
+pub fn compute_challenges<B: Backend>(backend: B, messages: &[SignedMessage]) -> Vec<[u64; 8]> {
+    let mut challenges = vec![[0; 8]; messages.len()];
+    let mut inputs: [Vec<u8>; MAX_LANE_COUNT] = Default::default();
+    for (messages, challenges) in messages.chunks(B::LANE_COUNT).zip(challenges.chunks_mut(B::LANE_COUNT)) {
+        let inputs = &mut inputs[..messages.len()];
+        messages.iter().zip(&mut *inputs).for_each(|(message, input)| write_padded_input(message, input));
+        let mut state = INITIAL_STATE.map(|word| [word; MAX_LANE_COUNT]);
+        for offset in (0..inputs.iter().map(Vec::len).max().unwrap_or(0)).step_by(BLOCK_BYTES) {
+            backend.run_vectorized(
+                #[inline(always)]
+                || compress_blocks(backend, &mut state, inputs, offset),
+            );
+            for (lane, (input, challenge)) in inputs.iter().zip(&mut *challenges).enumerate() {
+                if input.len() == offset + BLOCK_BYTES {
+                    *challenge = std::array::from_fn(|index| state[index][lane].swap_bytes());
+                }
+            }
+        }
+    }
+    challenges
+}
+
+fn write_padded_input(message: &SignedMessage, input: &mut Vec<u8>) {
+    input.clear();
+    input.extend_from_slice(&message.signature[..32]);
+    input.extend_from_slice(message.key);
+    message.parts.iter().for_each(|part| input.extend_from_slice(part));
+    let bit_count = (8 * input.len() as u128).to_be_bytes();
+    input.push(0x80);
+    input.resize((input.len() + bit_count.len()).next_multiple_of(BLOCK_BYTES) - bit_count.len(), 0);
+    input.extend_from_slice(&bit_count);
+}
+
+/// A lane whose input ends before `offset` gets a meaningless state. The variables have the standard's names.
+#[inline(always)]
+fn compress_blocks<B: Backend>(backend: B, state: &mut [[u64; MAX_LANE_COUNT]; 8], inputs: &[Vec<u8>], offset: usize) {
+    let mut block_words = [[0; MAX_LANE_COUNT]; 16];
+    for (lane, input) in inputs.iter().enumerate() {
+        let block = input.get(offset..offset + BLOCK_BYTES).unwrap_or(&[0; BLOCK_BYTES]);
+        for (lanes, bytes) in block_words.iter_mut().zip(block.as_chunks().0) {
+            lanes[lane] = u64::from_be_bytes(*bytes);
+        }
+    }
+    let zero = Word(backend, backend.broadcast_word(0));
+    let (mut w, mut variables) = ([zero; 16], [zero; 8]);
+    for index in 0..8 {
+        variables[index].1 = backend.load_lanes(&state[index]);
+    }
+    for (round_group, constants) in ROUND_CONSTANTS.as_chunks::<16>().0.iter().enumerate() {
+        unroll_loop!(t in [0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15] {
+            w[t] = if round_group == 0 {
+                Word(backend, backend.load_lanes(&block_words[t]))
+            } else {
+                let (early, late) = (w[(t + 1) % 16], w[(t + 14) % 16]);
+                let sigma_0 = early.rotate_right(1) ^ early.rotate_right(8) ^ early.shift_right(7);
+                let sigma_1 = late.rotate_right(19) ^ late.rotate_right(61) ^ late.shift_right(6);
+                w[t] + sigma_0 + w[(t + 9) % 16] + sigma_1
+            };
+            let [a, b, c, d, e, f, g, h] = variables;
+            let sum_0 = a.rotate_right(28) ^ a.rotate_right(34) ^ a.rotate_right(39);
+            let sum_1 = e.rotate_right(14) ^ e.rotate_right(18) ^ e.rotate_right(41);
+            let (choice, majority) = (g ^ (e & (f ^ g)), b ^ ((a ^ b) & (b ^ c)));
+            let t1 = h + w[t] + Word(backend, backend.broadcast_word(constants[t])) + choice + sum_1;
+            variables = [t1 + sum_0 + majority, a, b, c, d + t1, e, f, g];
+        });
+    }
+    for (lanes, variable) in state.iter_mut().zip(variables) {
+        *lanes = backend.store_lanes((Word(backend, backend.load_lanes(lanes)) + variable).1);
+    }
+}

@@ -1,0 +1,3 @@
+fn main() -> std::process::ExitCode {
+    qledger_guard::run()
+}

@@ -1,0 +1,74 @@
+# The duration and determinism of CI
+
+A run on 32 idle cores took 1,680 s (measured), against a goal of 1,500 s, and failed five tests that had passed before.
+[The list of changed tests](reviews/changed-tests-version-4/ci.md) has their causes. This work ran on a shared machine with a load average of 70 to 240,
+so **no duration of a whole run was measured**. CI's output now ends with the duration of every step, also of those in the background.
+
+## Structure
+
+The old run was serial: 100 s of installation and quick checks, then the build, the Rust tests and the Python tests on 16 workers.
+The Python tests mostly wait for blocks. Without the executors' resource tests, their durations add up to 13,100 s, in which they used 6,300 s of CPU time (measured under load, on 6 and 3 workers).
+So 16 workers need about 850 s and keep 8 of the 32 cores busy, and the build and the Rust tests took the other 700 s (extrapolated).
+
+| Change | Expected gain |
+|---|---|
+| The Rust tests run beside the Python tests, at nice 10 and with 8 threads for each of four programs | The Rust tests' whole duration, which no log had kept |
+| 20 Python workers instead of 16 | 170 s (extrapolated) |
+| The Python packages and the quick checks run during the build | 79 s (measured as serial steps) |
+| The compilers of both installation routes, the defects and clippy run under `SCHED_IDLE` | They had nice 10, but four builds have about four times the threads of the main one. They no longer delay it, or a test |
+
+The tests with the mark `timed` run last, because the Python tests now start while the Rust tests and the background builds still run.
+
+Not chosen:
+
+- **24 or 32 workers.** The average would fit, but the tests share one disk, and a slow fsync was the cause of earlier failures.
+- **Every test's files in memory.** A real fsync widens the windows in which a crash test can find a bug.
+- **cargo-nextest.** The Rust tests are no longer on the critical path, and users would need another tool.
+- **One target directory for the installation routes.** `cargo install --git` does not get the repository's `rustflags`, and neither route has the features of the development dependencies.
+
+## What the loaded machine found
+
+One run of the Python suite failed three tests.
+
+| Test | Cause |
+|---|---|
+| `test_bug_818_*` | A race in the node: [bug 1421](bugs/1421-block-after-a-dispute-reverts-the-swap.md) |
+| `split-equivocation` | The Byzantine proposer declined the one round that its scenario had selected |
+| `withheld-batches` | Not established. At a load average of 237 a transfer missed 3 blocks, and the scenario allows 1, from one second after its creation. It is unchanged, and has the mark `timed` |
+
+## Limits on the executors' cost
+
+| Option | Result |
+|---|---|
+| Absolute CPU time, the least of four attempts | Failed in CI: it judges the machine too. Now in `benchmarks/executor_costs.py` |
+| `perf stat` | The virtual machines have no instruction counter |
+| Callgrind, switched on with `vgdb` for one block | **Chosen** for upgrades and blocks with many buckets. Two runs of the 20 cases differed by at most 0.4% |
+| Callgrind for the ratios too | Not chosen. The window tests execute 8M transfers each, and Valgrind has no SHA instructions, so hashing would hide a stall |
+
+Measured instructions for each item, and the limit:
+
+| Block | flat | sharded | paged | tree | Limit |
+|---|---|---|---|---|---|
+| Version 2, a bucket in both windows | 1,169 | 7,083 | 6,974 | 9,641 | 20,000 |
+| Version 4, a bucket | 618 | 3,545 | 3,472 | 4,831 | 10,000 |
+| Upgrade to version 2, an account | 0.15 | 0.14 | 0.14 | 0.20 | 15 |
+| Upgrade from version 1 to 4, an account | 4.3 | 0.19 | 1.2 | 7.4 | 30 |
+| Upgrade to version 4, a carried hash | 421 | 1,386 | 1,160 | 1,581 | 2,400 |
+
+The tests that compare two CPU times of the same run stay. At a load average above 150, the ratios of empty blocks were 0.9 to 1.2 against a limit of 3.
+The slowest block of a window took at most 7.1 times the median against a limit of 10, in the first of four attempts.
+
+## One stage at a time
+
+A run from a fresh clone took 2,538 s and failed six tests, although the same code had passed in a checkout with warm builds.
+The installation routes and the defects were still compiling when the tests ended, the Rust tests ran beside the Python tests, and the load average exceeded 120.
+Neither `SCHED_IDLE` nor `nice` protected the tests: the Python tests took 1,200 s instead of 800, and the Rust tests 856 instead of 400.
+Two likely reasons, not isolated: a virtual machine's cores slow each other down, and the kernel's autogroups apply a priority only within a session.
+
+So the wrong guess was that idle cores are free. Now all builds run first, then the Rust tests, then the Python tests. The installation routes build at optimization level 1, which shortens the first stage.
+
+A run from a fresh clone then passed in 33 minutes, which misses the goal of 25: 904 s for the builds and the defects, 252 s for the Rust tests and 782 s for the Python tests. Other builds shared the machine during the first stage.
+The Python tests left about half of the cores idle when sampled. More workers would shorten them, and were not tried, because load is what had failed them.
+
+A second run passed. In a third, of the same product code, the machine stalled during the chaos scenarios: the host took about 30% of the CPU time, rounds took 6 to 9 s, and 19 scenarios failed before the run was stopped.
+Their messages were not read. The Python tests now have 12 workers on 32 cores instead of 20. That leaves more slack and takes longer, and it is not shown to survive such a stall.

@@ -1,0 +1,1 @@
+include!(concat!(env!("OUT_DIR"), "/", env!("CARGO_BIN_NAME"), "/root.rs"));

@@ -1,0 +1,1 @@
+<Document xmlns="urn:iso:std:iso:20022:tech:xsd:pacs.028.001.03"><FIToFIPmtStsReq><GrpHdr><MsgId>message-1</MsgId><CreDtTm>2027-01-10T03:12:20.969+00:00</CreDtTm></GrpHdr><TxInf><OrgnlTxId>pay-1</OrgnlTxId></TxInf><TxInf><OrgnlTxId>pay-2</OrgnlTxId></TxInf></FIToFIPmtStsReq></Document>

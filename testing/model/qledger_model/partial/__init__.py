@@ -1,0 +1,1 @@
+"""Partial states (spec/executor-partial.md)."""

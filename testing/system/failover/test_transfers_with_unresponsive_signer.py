@@ -1,0 +1,47 @@
+"""A validator whose signer does not respond must not accept transfers that it can neither seal nor forward."""
+
+import signal
+import time
+
+import pytest
+
+from cluster import Cluster
+from cluster_clients import create_genesis_sender, submit_transactions
+from cluster_operations import configure_remote_signer
+from qledger import Transfer
+
+NODE, RECIPIENT = 2, 500
+# The node leaves the mesh about 4 s after its signer's last reply.
+LOAD_DURATION_S = 6
+
+
+def count_lost_transfers(cluster: Cluster, signer_signal: int) -> int:
+    """Send `signer_signal` to the signer, submit transfers, and restart the node with SIGTERM."""
+    signer_command = configure_remote_signer(cluster, cluster.reserve_address(), NODE, validator=NODE)
+    cluster.start_process("signer", *signer_command)
+    cluster.start_network()
+    cluster.wait_for_blocks(NODE, 5)
+    sender = create_genesis_sender(cluster, 14)
+    initial_balance = cluster.get_balance(RECIPIENT)
+    cluster.signal_processes(signer_signal, "signer")
+    accepted_count, deadline = 0, time.monotonic() + LOAD_DURATION_S
+    while time.monotonic() < deadline:
+        [result] = submit_transactions(cluster, NODE, [sender.sign_transaction(Transfer(RECIPIENT, 1))])
+        accepted_count += result.outcome in ("pending", "settled")
+        time.sleep(0.005)
+    cluster.stop_processes(NODE)
+    cluster.kill_processes("signer")
+    cluster.start_process("signer", *signer_command)
+    cluster.start_nodes(NODE)
+    cluster.wait_until_voting(NODE)
+    cluster.wait_for_blocks(0, 20)
+    settled_count = cluster.get_balance(RECIPIENT) - initial_balance
+    print(f"{accepted_count=} {settled_count=}")
+    return accepted_count - settled_count
+
+
+@pytest.mark.bug(975)
+def test_transfers_accepted_with_a_paused_signer_settle():
+    with Cluster() as cluster:
+        lost_count = count_lost_transfers(cluster, signal.SIGSTOP)
+        assert lost_count == 0
