@@ -1,8 +1,8 @@
 //! TLS 1.3 with raw Ed25519 public keys (RFC 7250) on both sides.
 
-use std::io;
+use std::io::{self, Read, Write};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use qledger_types::{PublicKey, SigningKey};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
@@ -77,7 +77,7 @@ impl Tls {
         identify_peer(Box::pin(self.connector.connect(name, Socket::new(socket)?)).await?.into())
     }
 
-    /// `timeout` applies to each read and write, also after the handshake.
+    /// `timeout` applies to the whole handshake, and to each later read and write.
     pub fn accept_blocking_connection(
         &self,
         mut socket: std::net::TcpStream,
@@ -88,7 +88,7 @@ impl Tls {
         Ok((StreamOwned::new(connection, socket), key))
     }
 
-    /// `timeout` applies to each read and write, also after the handshake.
+    /// `timeout` applies to the whole handshake, and to each later read and write.
     pub fn open_blocking_connection(
         &self,
         mut socket: std::net::TcpStream,
@@ -101,17 +101,47 @@ impl Tls {
     }
 }
 
+/// A socket's own timeout starts again after each received byte and each signal. A handshake's writes fit its buffer.
+struct HandshakeSocket<'a> {
+    socket: &'a std::net::TcpStream,
+    deadline: Instant,
+}
+
+impl Read for HandshakeSocket<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let timeout = self.deadline.saturating_duration_since(Instant::now());
+        // After the deadline, this still reads what arrived while the process was not scheduled.
+        self.socket.set_read_timeout(Some(timeout.max(Duration::from_millis(1))))?;
+        self.socket.read(buffer)
+    }
+}
+
+impl Write for HandshakeSocket<'_> {
+    fn write(&mut self, buffer: &[u8]) -> io::Result<usize> {
+        self.socket.write(buffer)
+    }
+
+    fn write_vectored(&mut self, buffers: &[io::IoSlice<'_>]) -> io::Result<usize> {
+        self.socket.write_vectored(buffers)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.socket.flush()
+    }
+}
+
 fn complete_handshake<T>(
     connection: &mut ConnectionCommon<T>,
     socket: &mut std::net::TcpStream,
     timeout: Duration,
 ) -> io::Result<PublicKey> {
     socket.set_nodelay(true)?;
-    socket.set_read_timeout(Some(timeout))?;
     socket.set_write_timeout(Some(timeout))?;
+    let mut handshake_socket = HandshakeSocket { socket, deadline: Instant::now() + timeout };
     while connection.is_handshaking() {
-        connection.complete_io(socket)?;
+        connection.complete_io(&mut handshake_socket)?;
     }
+    socket.set_read_timeout(Some(timeout))?;
     get_peer_key(connection).ok_or_else(|| io::Error::other("the peer presented no Ed25519 key"))
 }
 

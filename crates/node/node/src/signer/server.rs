@@ -7,7 +7,7 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use crossbeam_channel::Sender;
+use crossbeam_channel::{Receiver, Sender};
 use parking_lot::Mutex;
 use qledger_network::Tls;
 use qledger_signer::{Refusal, Request, Response};
@@ -83,9 +83,12 @@ pub struct SignerServer {
     key: Arc<dyn SigningKey>,
     client_keys: Vec<PublicKey>,
     signer: Mutex<LocalSigner>,
-    /// Locked after `signer`, if both are.
+    /// Locked while the assignment's file is written. The lock order is `signer`, `data_directory`, `clients`.
+    data_directory: Mutex<PathBuf>,
+    /// Heartbeats need this lock, so it is never held during I/O.
     clients: Mutex<Clients>,
-    data_directory: PathBuf,
+    /// Holds one signal while the assignment has a program that its file may lack.
+    program_changes: (Sender<()>, Receiver<()>),
 }
 
 impl SignerServer {
@@ -121,8 +124,9 @@ impl SignerServer {
             key,
             client_keys,
             signer: Mutex::new(signer),
+            data_directory: Mutex::new(data_directory),
             clients: Mutex::new(clients),
-            data_directory,
+            program_changes: crossbeam_channel::bounded(1),
         }))
     }
 
@@ -133,10 +137,22 @@ impl SignerServer {
     /// Returns only when the signing record cannot be synced. The process should then exit.
     pub fn serve_connections(self: Arc<Self>) -> Result<()> {
         let (failure_sender, failures) = crossbeam_channel::bounded(1);
+        let server = self.clone();
+        std::thread::Builder::new().name("signer-program".into()).spawn(move || server.store_program_changes())?;
         std::thread::Builder::new()
             .name("signer-accept".into())
             .spawn(move || self.accept_connections(&failure_sender))?;
         Err(failures.recv()?)
+    }
+
+    fn store_program_changes(&self) {
+        for () in &self.program_changes.1 {
+            let data_directory = self.data_directory.lock();
+            let assignment = self.clients.lock().assignment.clone();
+            if let Err(error) = assignment.write_file(&data_directory) {
+                tracing::warn!(reason = format!("{error:#}"), "cannot store the node's executor program");
+            }
+        }
     }
 
     fn accept_connections(self: Arc<Self>, failure_sender: &Sender<anyhow::Error>) {
@@ -253,20 +269,21 @@ impl SignerServer {
             }
             if report.program.is_some() && report.program != clients.assignment.program {
                 clients.assignment.program = report.program;
-                if let Err(error) = clients.assignment.write_file(&self.data_directory) {
-                    tracing::warn!(reason = format!("{error:#}"), "cannot store the node's executor program");
-                }
+                // If the channel is full, its signal covers this change too.
+                let _ = self.program_changes.0.try_send(());
             }
         }
         clients.build_state()
     }
 
     fn assign_client(&self, client_key: PublicKey, previous_number: u64) -> Result<SignerState> {
-        let (_signer, mut clients) = (self.signer.lock(), self.clients.lock());
-        let previous_key = clients.assignment.client_key;
-        ensure!(clients.assignment.number == previous_number, "it has just been assigned to client key {previous_key}");
-        let assignment = clients.assignment.build_successor(client_key);
-        assignment.write_file(&self.data_directory)?;
+        let (_signer, data_directory) = (self.signer.lock(), self.data_directory.lock());
+        let previous = self.clients.lock().assignment.clone();
+        let previous_key = previous.client_key;
+        ensure!(previous.number == previous_number, "it has just been assigned to client key {previous_key}");
+        let assignment = previous.build_successor(client_key);
+        assignment.write_file(&data_directory)?;
+        let mut clients = self.clients.lock();
         (clients.assignment, clients.heartbeat_time, clients.quorum_time) =
             (assignment, Instant::now(), Instant::now());
         tracing::info!(%client_key, %previous_key, "assigned another node");

@@ -11,6 +11,7 @@ use qledger_types::{Domain, Hash, SigningKey};
 
 use super::client::ClientTimeouts;
 use super::server::ServerTimeouts;
+use super::wire::PrimaryProgram;
 use super::{NodeReport, RemoteSigner, RemoteSignerConfig, ServerOptions, SignerServer};
 use crate::key_file::generate_key;
 
@@ -167,4 +168,45 @@ fn test_bug_874_handshake_with_a_paused_signer_ends_within_the_shutdown_timeout(
     let (signer, start_time) = (RemoteSigner::new(&config, chain_id).unwrap(), std::time::Instant::now());
     signer.send_request(&Request::Start).unwrap_err();
     assert!(start_time.elapsed() < Duration::from_secs(9), "{:?}", start_time.elapsed());
+}
+
+#[test]
+fn test_bug_3250_heartbeats_and_votes_do_not_wait_for_the_assignment_file() {
+    let (config, chain_id, directory) = start_server();
+    // Opening a FIFO for writing blocks until it has a reader.
+    let fifo_path = directory.path().join("data/assignment.json.tmp");
+    rustix::fs::mkfifoat(rustix::fs::CWD, &fifo_path, rustix::fs::Mode::RWXU).unwrap();
+    let signer = build_client(&config, chain_id);
+    let report_program = |name: &str| {
+        let program = Some(PrimaryProgram { implementation: name.into(), hash: None });
+        signer.send_heartbeat(NodeReport { program, ..NodeReport::default() }).unwrap();
+    };
+    report_program("flat");
+    signer.send_request(&Request::Start).unwrap();
+
+    // That write then fails, because a FIFO cannot be synced.
+    assert!(std::fs::read_to_string(&fifo_path).unwrap().contains("flat"));
+    std::fs::remove_file(&fifo_path).unwrap();
+    report_program("tree");
+    let is_stored = || std::fs::read_to_string(directory.path().join("data/assignment.json")).unwrap().contains("tree");
+    poll_blocking("the stored program", TIMEOUT, is_stored);
+}
+
+#[test]
+fn test_bug_3251_handshake_has_one_deadline_for_all_reads() {
+    let (config, chain_id, _directory) = start_server();
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let config = RemoteSignerConfig { address: listener.local_addr().unwrap().to_string(), ..config };
+    let mut signer = build_client(&config, chain_id);
+    signer.timeouts.key = Duration::from_millis(500);
+    let client = std::thread::spawn(move || signer.send_request(&Request::Start).unwrap_err());
+
+    // The header of a TLS record of 1,024 bytes, whose content would take 51 s. Each byte arrives within the timeout.
+    let (mut socket, _) = listener.accept().unwrap();
+    let is_record_complete = [0x16, 3, 3, 4, 0].iter().chain(&[0; 1023]).all(|&byte| {
+        std::thread::sleep(Duration::from_millis(50));
+        std::io::Write::write_all(&mut socket, &[byte]).is_ok()
+    });
+    assert!(!is_record_complete, "the client has waited for the whole record");
+    client.join().unwrap();
 }
