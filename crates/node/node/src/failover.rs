@@ -126,8 +126,7 @@ fn check_readiness(node: &Node, signer: &RemoteSigner, state: &SignerState) -> R
         describe_hash(&own),
         describe_hash(expected)
     );
-    ensure!(!node.is_spare_importing(), "its executor is still importing the state");
-    Ok(())
+    node.get_spare_problem().map_or(Ok(()), |problem| Err(anyhow::Error::msg(problem)))
 }
 
 fn update_quorum_time(node: &Node, signer: &RemoteSigner) {

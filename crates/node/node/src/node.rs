@@ -65,8 +65,8 @@ pub struct Node {
 }
 
 impl Node {
-    pub fn is_spare_importing(&self) -> bool {
-        self.spare_executor.lock().as_ref().is_some_and(|spare| spare.is_importing())
+    pub fn get_spare_problem(&self) -> Option<String> {
+        self.spare_executor.lock().as_ref()?.get_problem()
     }
 
     pub fn get_status(&self) -> Option<Arc<ReplicaStatus>> {

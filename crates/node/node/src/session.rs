@@ -336,7 +336,7 @@ impl ReplicaSession {
             }
             Effect::SealBatch(request) => self.seal_requests.send(request).context("the sealer thread has ended")?,
             // C34: the node could not vote yet. A later block repeats the effect.
-            Effect::SignReadiness(_) if self.node.is_spare_importing() => {}
+            Effect::SignReadiness(_) if self.node.get_spare_problem().is_some() => {}
             Effect::SignReadiness(readiness) => {
                 let (node, send_event) = (self.node.clone(), self.build_event_sender());
                 let key = self.key.clone();

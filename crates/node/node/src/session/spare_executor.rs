@@ -29,17 +29,29 @@ pub struct SpareExecutor {
     /// It sends to `early_events` until a replica adopts the executor.
     event_sender: Arc<Mutex<Sender<Event>>>,
     early_events: Receiver<Event>,
+    problem: Arc<Mutex<Option<String>>>,
 }
 
 impl SpareExecutor {
-    /// A worker sends its first event when its import has succeeded or failed.
-    pub fn is_importing(&self) -> bool {
-        self.early_events.is_empty()
+    /// Why the executor could not execute the next block.
+    pub fn get_problem(&self) -> Option<String> {
+        self.problem.lock().clone()
     }
 
     pub(super) fn follow_commit(&mut self, finalized: &Arc<FinalizedBlock>) {
         self.height = finalized.block.header.height;
         self.worker.follow_commit(finalized.clone());
+    }
+}
+
+fn update_problem(problem: &mut Option<String>, event: &Event) {
+    match event {
+        Event::ExecutorReady(_) => *problem = None,
+        Event::ExecutorFailed { reason, .. } => *problem = Some(format!("its executor has failed: {reason}")),
+        Event::ExecutorContradicted { height, .. } => {
+            *problem = Some(format!("its executor contradicts the certificate of height {height}"));
+        }
+        _ => {}
     }
 }
 
@@ -72,12 +84,17 @@ impl ReplicaSession {
         }
         let (sender, early_events) = crossbeam_channel::unbounded();
         let event_sender = Arc::new(Mutex::new(sender));
-        let shared_sender = event_sender.clone();
-        let options = self.build_worker_options(id, name.clone(), move |event| drop(shared_sender.lock().send(event)));
+        let problem = Arc::new(Mutex::new(Some("its executor is still importing the state".into())));
+        let (shared_sender, shared_problem) = (event_sender.clone(), problem.clone());
+        let options = self.build_worker_options(id, name.clone(), move |event| {
+            update_problem(&mut shared_problem.lock(), &event);
+            _ = shared_sender.lock().send(event);
+        });
         let (height, start_time) = (self.tip.height, Instant::now());
         match Worker::start(options, None) {
             Ok(worker) => {
-                *spare = Some(SpareExecutor { id, build, worker, height, start_time, event_sender, early_events })
+                *spare =
+                    Some(SpareExecutor { id, build, worker, height, start_time, event_sender, early_events, problem })
             }
             Err(error) => tracing::warn!(%error, "cannot start the thread of the spare's executor"),
         }
