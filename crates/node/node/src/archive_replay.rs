@@ -2,6 +2,7 @@
 //!
 //! The store is as untrusted as a peer: everything is verified from the ledger's own tip and membership.
 
+use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -10,14 +11,15 @@ use anyhow::{Context, Result, ensure};
 use qledger_archive::{ArchiveConfig, BlockSource, StoredCheckpoint};
 use qledger_quorum::{verify_finality, verify_transition};
 use qledger_registry::{build_tip, check_block};
-use qledger_storage::{ArchivedBlock, Ledger, LedgerOptions, Snapshot, StorageError};
+use qledger_storage::{ArchivedBlock, Ledger, LedgerOptions, SEGMENT_HEIGHTS, Snapshot, StorageError};
 use qledger_sync::has_former_keys;
 use qledger_types::{
     Batch, BlockId, CertifiedHeader, ChainTip, ChainVerifier, FinalizedBlock, Genesis, Height, Incarnation, Membership,
-    MembershipTransition, RestartManifest, TrustedHeader,
+    MembershipTransition, Operation, RestartManifest, TrustedHeader,
 };
 
 use crate::Config;
+use crate::kept_branch::KeptBranch;
 use crate::restart::read_restart;
 
 /// Up to this distance, blocks are preferred to a checkpoint: their hashes link them, and they leave no gap.
@@ -78,14 +80,20 @@ fn get_manifest(transition: &MembershipTransition) -> Option<RestartManifest> {
     (manifest.get_first_height() == transition.certified.header.height).then(|| manifest.clone())
 }
 
+fn is_block_certified(membership: &Membership, verifier: &ChainVerifier, finalized: &FinalizedBlock) -> bool {
+    let FinalizedBlock { block, certificate, .. } = finalized;
+    block.header.body_hash == block.body.compute_hash()
+        && verify_finality(membership, verifier, &block.header, certificate).is_ok()
+}
+
 pub struct ArchiveReplay {
     source: BlockSource,
     genesis: Arc<Genesis>,
     verifier: ChainVerifier,
     trusted_header: Option<TrustedHeader>,
     data_dir: PathBuf,
-    /// The adopted manifest, and those of the ledger and the store, as of the last [`Self::load_epochs`].
-    manifests: Vec<RestartManifest>,
+    /// Of the adopted manifest, and of those of the ledger and the store, as of the last [`Self::load_epochs`].
+    kept_branches: Vec<KeptBranch>,
     /// The heights of the checkpoints whose every copy failed to install.
     damaged_checkpoints: Vec<Height>,
 }
@@ -100,24 +108,30 @@ impl ArchiveReplay {
             verifier: ChainVerifier(chain_id),
             trusted_header: config.trusted_header,
             data_dir: config.data_dir.clone(),
-            manifests: Vec::new(),
+            kept_branches: Vec::new(),
             damaged_checkpoints: Vec::new(),
         })
     }
 
     /// Whether the operators may have abandoned this block, whose certificate is then no proof of finality.
     fn is_abandoned(&self, certified: &CertifiedHeader) -> bool {
-        self.manifests
-            .iter()
-            .any(|manifest| manifest.discards_header(certified) || manifest.may_discard_header(certified))
+        self.may_be_discarded(certified.into(), certified.header.incarnation)
     }
 
     /// No checkpoint may replace such a tip, because the directory would then hold two branches.
     fn is_tip_abandoned(&self, tip: &ChainTip) -> bool {
-        let (id, incarnation) = (BlockId::from(tip), tip.registry.membership.get_incarnation());
-        self.manifests
-            .iter()
-            .any(|manifest| manifest.discards_block(id, incarnation) || manifest.may_discard_block(id, incarnation))
+        self.may_be_discarded(tip.into(), tip.registry.membership.get_incarnation())
+    }
+
+    fn may_be_discarded(&self, id: BlockId, incarnation: Incarnation) -> bool {
+        self.kept_branches.iter().any(|branch| branch.may_exclude_block(id, incarnation))
+    }
+
+    /// The incarnation of a manifest that evidently discards `tip`, as of the last [`Self::replay_store`].
+    pub fn find_discarding_incarnation(&self, tip: &ChainTip) -> Option<Incarnation> {
+        let (id, incarnation) = (tip.into(), tip.registry.membership.get_incarnation());
+        let mut manifests = self.kept_branches.iter().map(|branch| &branch.manifest);
+        Some(manifests.find(|manifest| manifest.discards_block(id, incarnation))?.incarnation)
     }
 
     /// By the names of the store's objects. 0 if it has none.
@@ -145,14 +159,37 @@ impl ArchiveReplay {
         if let Some(checkpoint) = self.find_checkpoints(&epochs, &tip, tip.height + 1)?.first() {
             return Ok(LaterBlocks::Certified { height: checkpoint.get_head().tip.height, is_replayable: true });
         }
-        let mut headers = self.source.list_headers(last_height)?;
-        let has_header = !headers.is_empty();
-        headers.retain(|certified| !self.is_abandoned(certified));
-        Ok(match headers.iter().any(|certified| epochs.is_certified(&self.verifier, certified)) {
-            true => LaterBlocks::Certified { height: last_height, is_replayable: false },
-            false if has_header && headers.is_empty() => LaterBlocks::None,
-            false => LaterBlocks::Unverified,
-        })
+        let headers = self.source.list_headers(last_height)?;
+        if headers.is_empty() {
+            return Ok(LaterBlocks::Unverified);
+        }
+        if let Some(later_blocks) = self.classify_headers(&epochs, &tip, headers) {
+            return Ok(later_blocks);
+        }
+        // A discarded branch reaches `last_height`, so the kept one can end anywhere below it.
+        self.source.take_damaged_names();
+        let get_segment_index = |height: Height| (height - 1) / SEGMENT_HEIGHTS;
+        for index in (get_segment_index(tip.height + 1)..=get_segment_index(last_height)).rev() {
+            let headers = self.source.list_segment_headers(index * SEGMENT_HEIGHTS + 1)?;
+            if let Some(later_blocks) = self.classify_headers(&epochs, &tip, headers) {
+                return Ok(later_blocks);
+            }
+        }
+        Ok(if self.source.take_damaged_names().is_empty() { LaterBlocks::None } else { LaterBlocks::Unverified })
+    }
+
+    /// `None` if every header above `tip` is abandoned.
+    fn classify_headers(
+        &self,
+        epochs: &Epochs,
+        tip: &ChainTip,
+        mut headers: Vec<CertifiedHeader>,
+    ) -> Option<LaterBlocks> {
+        headers.retain(|certified| certified.header.height > tip.height && !self.is_abandoned(certified));
+        match headers.iter().find(|certified| epochs.is_certified(&self.verifier, certified)) {
+            Some(certified) => Some(LaterBlocks::Certified { height: certified.header.height, is_replayable: false }),
+            None => (!headers.is_empty()).then_some(LaterBlocks::Unverified),
+        }
     }
 
     /// Fails with [`ArchiveConflict`] if current keys have certified another block at `height` than the ledger has.
@@ -203,11 +240,8 @@ impl ArchiveReplay {
     /// The only certified block of the next height.
     fn find_child(&mut self, tip: &ChainTip) -> Result<Option<ArchivedBlock>> {
         let verifier = &self.verifier;
-        let mut blocks = self.source.list_blocks(tip.height + 1, |copy| {
-            let FinalizedBlock { block, certificate, .. } = &*copy.finalized;
-            block.header.body_hash == block.body.compute_hash()
-                && verify_finality(&tip.registry.membership, verifier, &block.header, certificate).is_ok()
-        })?;
+        let is_valid = |copy: &ArchivedBlock| is_block_certified(&tip.registry.membership, verifier, &copy.finalized);
+        let mut blocks = self.source.list_blocks(tip.height + 1, is_valid)?;
         blocks.retain(|copy| !self.is_abandoned(&copy.finalized.build_certified_header()));
         // The store can have the first block of an incarnation before it has that transition.
         let incarnation = blocks.iter().map(|copy| copy.finalized.block.header.incarnation).max();
@@ -221,7 +255,7 @@ impl ArchiveReplay {
         Ok(blocks.pop())
     }
 
-    /// Returns at a gap, and at the trusted header, above which checkpoints become usable.
+    /// Returns at a gap. Also returns at the trusted header and at a new epoch, where checkpoints and manifests become usable.
     fn commit_blocks(&mut self, ledger: &Ledger, mut tip: Arc<ChainTip>) -> Result<()> {
         while let Some(ArchivedBlock { mut finalized, batches }) = self.find_child(&tip)? {
             let header = &finalized.block.header;
@@ -239,8 +273,9 @@ impl ArchiveReplay {
             // The certificate does not cover it.
             Arc::make_mut(&mut finalized).proposal = None;
             ledger.queue_commit(finalized, Arc::clone(&next_tip))?;
+            let is_new_epoch = next_tip.registry.membership.epoch != tip.registry.membership.epoch;
             tip = next_tip;
-            if trusted.is_some() {
+            if trusted.is_some() || is_new_epoch {
                 break;
             }
         }
@@ -273,9 +308,21 @@ impl ArchiveReplay {
         let mut epochs = Epochs { first: self.genesis.build_membership(), transitions };
         let tip = ledger.map(|ledger| Arc::clone(&ledger.get_head().tip));
         let adopted = read_restart(&self.data_dir)?.map(|stored| stored.get_manifest().clone());
-        self.manifests = adopted.into_iter().chain(epochs.transitions.iter().filter_map(get_manifest)).collect();
+        let head = tip.as_deref().map_or_else(|| (&self.genesis.build_tip()).into(), BlockId::from);
+        self.kept_branches.clear();
+        for manifest in adopted.into_iter().chain(epochs.transitions.iter().filter_map(get_manifest)) {
+            self.add_manifest(manifest, head)?;
+        }
+        // The store has these before their transitions, which it gets only with a checkpoint.
+        let mut stored_manifests = self.source.list_manifests()?;
+        stored_manifests.sort_by_key(|manifest| Reverse(manifest.incarnation));
         loop {
             let last = epochs.transitions.last().map_or(&epochs.first, |transition| &transition.membership);
+            for manifest in stored_manifests.iter().filter(|manifest| manifest.membership_epoch == last.epoch) {
+                if self.has_first_block(manifest, last)? {
+                    self.add_manifest(manifest.clone(), head)?;
+                }
+            }
             let mut candidates = self.source.list_transitions(last.epoch + 1)?;
             candidates.retain(|transition| {
                 !self.is_abandoned(&transition.certified) && verify_transition(last, &self.verifier, transition).is_ok()
@@ -290,9 +337,29 @@ impl ArchiveReplay {
             // The ledger's own epoch cannot have ended below its head.
             let is_passed = |tip: &Arc<ChainTip>| tip.registry.membership.epoch == last.epoch && height <= tip.height;
             ensure!(!tip.as_ref().is_some_and(is_passed), ArchiveConflict { height });
-            self.manifests.extend(get_manifest(&next));
+            if let Some(manifest) = get_manifest(&next) {
+                self.add_manifest(manifest, head)?;
+            }
             epochs.transitions.push(next);
         }
+    }
+
+    fn add_manifest(&mut self, manifest: RestartManifest, head: BlockId) -> Result<()> {
+        if !self.kept_branches.iter().any(|branch| branch.manifest == manifest) {
+            self.kept_branches.push(KeptBranch::read(&mut self.source, manifest, head)?);
+        }
+        Ok(())
+    }
+
+    /// Whether the store has a block that contains `manifest`, that `membership` certified, and that is not abandoned.
+    fn has_first_block(&mut self, manifest: &RestartManifest, membership: &Membership) -> Result<bool> {
+        let verifier = &self.verifier;
+        let blocks = self.source.list_blocks(manifest.get_first_height(), |copy| {
+            let operation = copy.finalized.block.body.operations.first();
+            matches!(operation, Some(Operation::Restart(restart)) if restart.manifest == *manifest)
+                && is_block_certified(membership, verifier, &copy.finalized)
+        })?;
+        Ok(blocks.iter().any(|copy| !self.is_abandoned(&copy.finalized.build_certified_header())))
     }
 
     /// The certified copies of the highest checkpoint from `min_height` on. None skips an unreached trusted header.

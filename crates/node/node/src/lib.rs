@@ -29,6 +29,7 @@ mod inbox;
 mod ingress;
 mod ingress_budget;
 mod interceptor;
+mod kept_branch;
 pub mod key_file;
 mod legacy_programs;
 mod logging;

@@ -17,7 +17,7 @@ use qledger_types::{Genesis, Height, Incarnation};
 
 use super::file_list::{
     FileEntry, FileList, LIST_FILE_NAME, PARTIAL_DIRECTORY, SourceVersion, build_backup_name, copy_prefix,
-    find_latest_backup, list_names, remove_if_present, sync_directories,
+    list_backups, list_names, remove_if_present, sync_directories,
 };
 use super::restore::{PARTIAL_MARKER, SOURCE_MARKER, check_no_partial_restore};
 use crate::Config;
@@ -176,7 +176,7 @@ pub fn create_backup(config: &Config, output_directory: &Path) -> Result<BackupS
     let _lock = lock_output_directory(output_directory, source)?;
     // A backup with a damaged list shares no file.
     let previous =
-        find_latest_backup(output_directory)?.and_then(|path| FileList::load(&path).ok().map(|list| (path, list)));
+        list_backups(output_directory)?.pop().and_then(|path| FileList::load(&path).ok().map(|list| (path, list)));
     previous.iter().try_for_each(|(path, list)| list.check_chain(path, chain_id))?;
     let target = output_directory.join(PARTIAL_DIRECTORY);
     if target.exists() {

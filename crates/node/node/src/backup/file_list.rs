@@ -106,11 +106,16 @@ pub fn build_backup_name(incarnation: Incarnation, height: Height, unix_ms: u64)
     format!("{incarnation:016}-{height:012}-{unix_ms:013}")
 }
 
-/// Whether the last component of `path` is a result of [`build_backup_name`].
-pub fn has_backup_name(path: &Path) -> bool {
-    let Some(name) = path.file_name().and_then(|name| name.to_str()) else { return false };
+/// The incarnation and the height, if the last component of `path` is a result of [`build_backup_name`].
+pub fn parse_backup_name(path: &Path) -> Option<(Incarnation, Height)> {
+    let name = path.file_name()?.to_str()?;
     let numbers = Vec::from_iter(name.split('-').map_while(|number| number.parse().ok()));
-    matches!(numbers[..], [incarnation, height, unix_ms] if build_backup_name(incarnation, height, unix_ms) == name)
+    let [incarnation, height, unix_ms] = numbers[..] else { return None };
+    (build_backup_name(incarnation, height, unix_ms) == name).then_some((incarnation, height))
+}
+
+pub fn has_backup_name(path: &Path) -> bool {
+    parse_backup_name(path).is_some()
 }
 
 /// The highest backup of the latest incarnation in `directory`.

@@ -6,15 +6,17 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use qledger_storage::{DataDirectory, Ledger, LedgerOptions};
-use qledger_types::{Hash, TrustedHeader};
+use qledger_types::{Genesis, TrustedHeader};
 
 use super::file_list::{
-    FileList, LIST_FILE_NAME, copy_prefix, find_latest_backup, remove_if_present, sync_directories,
+    FileList, LIST_FILE_NAME, copy_prefix, find_latest_backup, list_backups, parse_backup_name, remove_if_present,
+    sync_directories,
 };
 use super::find_stored_height;
 use crate::Config;
 use crate::access::{restrict_data_dir, restrict_umask};
 use crate::archive_replay::{ArchiveReplay, LaterBlocks};
+use crate::restart::{StoredHead, read_restart};
 use crate::state_sync::build_storage_settings;
 
 /// Exists while the files of a backup are incomplete. It identifies that backup.
@@ -39,9 +41,33 @@ struct Backup {
     list: FileList,
 }
 
+/// A backup that lacks the first block of its manifest does not prove that the restart took place. If another backup
+/// has blocks above every head that the operators saw, the chain may have resumed by itself (F8).
+fn check_no_competing_backup(directory: &Path, selected: &Path, genesis: &Genesis) -> Result<()> {
+    let Some(stored) = read_restart(selected)? else { return Ok(()) };
+    let manifest = stored.get_manifest();
+    if StoredHead::read(selected, genesis, None)?.incarnation >= manifest.incarnation {
+        return Ok(());
+    }
+    let signed_height = manifest.discarded_heads.iter().map(|head| head.height).fold(manifest.base.height, Ord::max);
+    let ranked = list_backups(directory)?.into_iter().filter_map(|path| Some((parse_backup_name(&path)?, path)));
+    match ranked.filter(|((incarnation, _), _)| *incarnation < manifest.incarnation).max() {
+        Some(((_, height), other)) if height > signed_height && other != selected => bail!(
+            "--backup {} is ambiguous. {} has a restart manifest without its first block, and {} reaches height \
+             {height}, above every head of that manifest. Give the latter as --backup if the chain resumed without \
+             the manifest, and otherwise the former",
+            directory.display(),
+            selected.display(),
+            other.display()
+        ),
+        _ => Ok(()),
+    }
+}
+
 impl Backup {
     /// `path` is a backup, or a directory of backups.
-    fn open(path: &Path, chain_id: Hash) -> Result<Self> {
+    fn open(path: &Path, genesis: &Genesis) -> Result<Self> {
+        let directory = path;
         let path = match find_latest_backup(path)? {
             _ if path.join(LIST_FILE_NAME).exists() => path.into(),
             Some(latest) => latest,
@@ -52,7 +78,10 @@ impl Backup {
             ),
         };
         let list = FileList::load(&path)?;
-        list.check_chain(&path, chain_id)?;
+        list.check_chain(&path, genesis.compute_chain_id())?;
+        if path != directory {
+            check_no_competing_backup(directory, &path, genesis)?;
+        }
         Ok(Self { path, list })
     }
 
@@ -113,7 +142,7 @@ pub fn restore_data_directory(config: &Config, backup_path: Option<&Path>) -> Re
     );
     restrict_umask();
     let genesis = Arc::new(config.load_genesis()?);
-    let backup = backup_path.map(|path| Backup::open(path, genesis.compute_chain_id())).transpose()?;
+    let backup = backup_path.map(|path| Backup::open(path, &genesis)).transpose()?;
     let directory = DataDirectory::open(&config.data_dir, genesis.compute_chain_id())?;
     restrict_data_dir(&config.data_dir)?;
     backup.iter().try_for_each(|backup| backup.copy_files(&directory))?;
@@ -149,6 +178,12 @@ fn open_last_state(config: &Config, options: LedgerOptions) -> Result<Arc<Ledger
         replay.find_last_height().context("cannot read archive_store; running this command again is safe")?;
     let ledger = replay.replay_store(&options)?.context(NO_STATE_MESSAGE)?;
     let height = ledger.get_height();
+    if let Some(incarnation) = replay.find_discarding_incarnation(&ledger.get_head().tip) {
+        bail!(
+            "block {height} of data_dir is on a branch that the restart of incarnation {incarnation} has discarded. \
+             Move data_dir away, and restore without --backup, or from a backup of the kept branch"
+        );
+    }
     replay.compare_block(&ledger, height.min(last_height))?;
     ensure!(
         replay.find_later_blocks(&ledger, last_height)? == LaterBlocks::None,
