@@ -39,6 +39,6 @@ fn commands_work_through_a_swap_and_a_dead_entry_node() {
     workspace.run_command("swap --devnet devnet --from flat --to sharded");
     assert_eq!(workspace.run_for_json("bench --rate 100 --seconds 1 --bulk 30 --unique")["settled"], 100);
     assert_eq!(workspace.run_for_json("bench --rate 100 --seconds 1 --shape retries --read-rate 20")["settled"], 100);
-    assert_eq!(workspace.run_for_json("status")["nodes"][0]["status"]["implementation"], "sharded");
+    assert_eq!(workspace.wait_for_status(0)["nodes"][0]["status"]["implementation"], "sharded");
     assert_eq!(devnet.write_manifest().unwrap().nodes[0].implementation.as_deref(), Some("sharded"));
 }

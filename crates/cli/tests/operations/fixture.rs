@@ -65,6 +65,19 @@ impl Workspace {
         serde_json::from_str(&self.run_command(&format!("{command_line} --json"))).unwrap()
     }
 
+    /// `status` waits only 2 s for a node, so this repeats it until node `index` has answered.
+    pub fn wait_for_status(&self, index: usize) -> Value {
+        let mut status = Value::Null;
+        wait_until(|| {
+            let output = self.build_command("status --json").output().unwrap();
+            status = serde_json::from_slice(&output.stdout).unwrap_or_else(|error| panic!("{error}: {output:?}"));
+            let has_answered = status["nodes"][index]["status"].is_object();
+            assert!(!has_answered || output.status.success(), "{output:?}");
+            has_answered
+        });
+        status
+    }
+
     #[track_caller]
     pub fn assert_received(&self, account: u32, expected_amount: u64) {
         let expected = (1_000_000_000 + expected_amount).to_string();

@@ -35,7 +35,7 @@ fn interrupted_transfer_reports_an_unknown_outcome_and_settles_once() {
     let workspace = Workspace::create();
     let mut devnet = workspace.start_devnet();
     devnet.kill_nodes(&[2, 3]).unwrap();
-    let get_status = || workspace.run_for_json("status")["nodes"][0]["status"].take();
+    let get_status = || workspace.wait_for_status(0)["nodes"][0]["status"].take();
     wait_until(|| get_status()["state"] == "halted");
 
     let mut command = workspace.build_command("transfer --from 1 --to 2 --amount 5");

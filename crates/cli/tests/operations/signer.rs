@@ -101,7 +101,7 @@ fn account_and_operator_keys_sign_in_a_token() {
 
     let operator_uri = move_key_to_token(&workspace, &devnet.get_layout().get_operator_key_path(3), "operator");
     workspace.run_command(&format!("swap --config devnet/nodes/3/node.toml --to paged --operator-key {operator_uri}"));
-    assert_eq!(workspace.run_for_json("status")["nodes"][3]["status"]["implementation"], "paged");
+    assert_eq!(workspace.wait_for_status(3)["nodes"][3]["status"]["implementation"], "paged");
 }
 
 /// No quorum exists without validator 0, and the transfers enter through its lane.

@@ -24,7 +24,7 @@ fn swap_without_a_possible_quorum_needs_an_override_and_is_recoverable_in_steps(
     assert_eq!(list_implementations(&devnet), [1, 1, 2, 3]);
 
     workspace.run_command(&format!("{impossible_swap} --allow-no-quorum"));
-    wait_until(|| workspace.run_for_json("status")["halt"]["is_halted"] == true);
+    wait_until(|| workspace.wait_for_status(1)["halt"]["is_halted"] == true);
     // The first step still leaves two implementations.
     workspace.run_command("swap --devnet devnet --from tree --to paged");
     workspace.run_command("swap --devnet devnet --validators 0 --to flat");
@@ -96,7 +96,7 @@ fn operators_commands_work_on_a_new_machine_while_the_majority_is_down() {
     let workspace = Workspace::create();
     let mut devnet = workspace.start_devnet();
     devnet.kill_node(0).unwrap();
-    wait_until(|| workspace.run_for_json("status")["halt"]["is_halted"] == true);
+    wait_until(|| workspace.wait_for_status(1)["halt"]["is_halted"] == true);
     let url = devnet.get_layout().get_api_url(1).unwrap();
     workspace.assert_failure(&format!("balance 1 --timeout 10 --node {url}"), 1, "above its height");
     let swap = "swap --validators 1 --to flat --operator-key devnet/operators/1.key";

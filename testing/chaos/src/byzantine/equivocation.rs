@@ -95,7 +95,7 @@ struct Attacker {
     is_revealed: bool,
     /// Honest prevotes of round 0 by height and side. They may arrive before this node knows the attacked height.
     honest_prevotes: BTreeMap<(Height, bool), Prevote>,
-    answered_sides: BTreeSet<bool>,
+    has_answered: bool,
 }
 
 impl Equivocator {
@@ -111,7 +111,7 @@ impl Equivocator {
             second_proposal: None,
             is_revealed: false,
             honest_prevotes: BTreeMap::new(),
-            answered_sides: BTreeSet::new(),
+            has_answered: false,
         })))
     }
 }
@@ -268,11 +268,13 @@ impl Attacker {
         let Some(height) = self.get_attacked_height().filter(|_| self.plan.timing == Timing::Simultaneous) else {
             return;
         };
-        for side in [false, true] {
-            let Some((value, proposal)) = self.honest_prevotes.get(&(height, side)).cloned() else { continue };
-            if !self.answered_sides.insert(side) {
-                continue;
-            }
+        let get_prevote = |side| Some((side, self.honest_prevotes.get(&(height, side))?.clone()));
+        // An earlier answer could finalize one side's block before the other side has prevoted.
+        let (false, Some(first), Some(second)) = (self.has_answered, get_prevote(false), get_prevote(true)) else {
+            return;
+        };
+        self.has_answered = true;
+        for (side, (value, proposal)) in [first, second] {
             let Identity { chain_id, validator, ref key, .. } = self.identity;
             let (choice, attested) = (Choice::Value(value), self.identity.build_full_attested_set());
             for (phase, proposal) in [(Phase::Prevote, proposal), (Phase::Precommit, None)] {

@@ -3,9 +3,9 @@
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use qledger_registry::{build_tip, check_block, select_proposer};
-use qledger_types::{Block, ChainTip, ChainVerifier, Round};
+use qledger_types::{Block, ChainTip, ChainVerifier, Height, Round};
 
 use super::outage::{compute_percentile, convert_to_ms, kill_nodes, restart_until_voting};
 use super::{Scenario, build_cases};
@@ -31,6 +31,8 @@ pub const SCENARIO: Scenario = Scenario {
 
 const NEXT_PROPOSER: &str = "next-proposer";
 const FAULT_WINDOW_COUNT: usize = 2;
+/// Without a penalty, a validator with 7% of the stake has a turn within this many heights (C5).
+const MAX_TURN_DISTANCE: Height = 40;
 
 /// Advances `tip` to the latest height. Returns the number of blocks whose round 0 belonged to one of `victims` and
 /// failed.
@@ -51,6 +53,22 @@ pub(super) fn append_next_block(harness: &Harness, tip: &mut ChainTip) -> Result
     let result = view.certificate.context("no certificate")?.value.result;
     *tip = build_tip(&block.header, result, check_block(tip, &verifier, &block)?);
     Ok(block.header.round)
+}
+
+/// Returns the number of missed proposals. The limit is in heights, because each earlier miss doubles a penalty (C5).
+fn wait_for_missed_proposal(harness: &mut Harness, tip: &mut ChainTip, victims: &[usize]) -> Result<u64> {
+    let start_height = harness.get_height();
+    loop {
+        let miss_count = advance_tip(harness, tip, victims)?;
+        if miss_count > 0 {
+            return Ok(miss_count);
+        }
+        let penalties = victims.iter().filter_map(|&index| tip.registry.progress.penalties.get(index));
+        let penalty_height = penalties.map(|penalty| penalty.until_height).min().unwrap_or(0);
+        let last_height = start_height.max(penalty_height) + MAX_TURN_DISTANCE;
+        ensure!(tip.height < last_height, "no killed validator has missed its proposal by height {last_height}");
+        harness.wait_for_height(tip.height + 1)?;
+    }
 }
 
 /// From a transfer's creation until a client first sees its block as finalized.
@@ -85,11 +103,7 @@ fn run(harness: &mut Harness, case: &str) -> Result<()> {
         let percent = harness.compute_stake_percent(victims.iter().copied());
         harness.log(format!("height {}: killed nodes {victims:?} with {percent:.0}% of the stake", tip.height));
         harness.wait_while_checking(duration, |_| Ok(()))?;
-        // The penalty for the previous window's misses lasts about as long as that window did (C5).
-        let timeout = harness.scale_timeout(60) + 2 * duration;
-        total_miss_count += harness.wait_until("a killed validator has missed its proposal", timeout, |harness| {
-            Ok(Some(advance_tip(harness, &mut tip, &victims)?).filter(|miss_count| *miss_count > 0))
-        })?;
+        total_miss_count += wait_for_missed_proposal(harness, &mut tip, &victims)?;
         restart_until_voting(harness, &victims)?;
     }
     boundaries.push(Instant::now());
