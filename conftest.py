@@ -1,9 +1,32 @@
 """Selection and fixtures for every Python test."""
 
 import os
-from collections.abc import Iterator
+import tempfile
+from collections.abc import Generator, Iterator
 
 import pytest
+
+from cluster import open_clusters
+
+# These tests keep a core busy, or take minutes.
+HEAVY_PREFIXES = (
+    "sdk/python/tests/test_order_",
+    "testing/archive/",
+    "testing/chaos/",
+    "testing/history/",
+    "testing/model/",
+)
+DISK_PREFIXES = ("testing/system/storage/",)
+
+
+def pytest_addoption(parser: pytest.Parser) -> None:
+    parser.addoption("--group", choices=("light", "heavy", "timed"), help="run only one group of scripts/test")
+
+
+def get_group(item: pytest.Item) -> str:
+    if item.get_closest_marker("timed"):
+        return "timed"
+    return "heavy" if item.nodeid.startswith(HEAVY_PREFIXES) else "light"
 
 
 def pytest_configure(config: pytest.Config) -> None:
@@ -24,11 +47,31 @@ def pytest_itemcollected(item: pytest.Item) -> None:
 
 def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Item]) -> None:
     """Extended tests are deselected instead of skipped, because CI allows no skip."""
-    # By then the other workers are running out of tests, and the machine is least loaded.
-    items.sort(key=lambda item: item.get_closest_marker("timed") is not None)
-    if not os.environ.get("QLEDGER_TEST_EXTENDED"):
-        config.hook.pytest_deselected(items=[item for item in items if item.get_closest_marker("extended")])
-        items[:] = [item for item in items if not item.get_closest_marker("extended")]
+    selected: list[pytest.Item] = []
+    deselected: list[pytest.Item] = []
+    for item in items:
+        is_enabled = os.environ.get("QLEDGER_TEST_EXTENDED") or not item.get_closest_marker("extended")
+        (selected if is_enabled and config.getoption("group") in (None, get_group(item)) else deselected).append(item)
+    config.hook.pytest_deselected(items=deselected)
+    items[:] = selected
+
+
+@pytest.hookimpl(wrapper=True, tryfirst=True)
+def pytest_runtest_makereport() -> Generator[None, pytest.TestReport, pytest.TestReport]:
+    """A fixture's cluster does not see the exception of a test that fails."""
+    report = yield
+    for cluster in open_clusters if report.failed else ():
+        report.sections.append(("Logs of a fixture's cluster", cluster.keep_files()))
+    return report
+
+
+@pytest.fixture(autouse=True)
+def select_disk_directory(request: pytest.FixtureRequest, monkeypatch: pytest.MonkeyPatch) -> None:
+    """scripts/test keeps temporary files in memory, except those of tests whose subject is the disk."""
+    directory = os.environ.get("QLEDGER_TEST_DISK_DIRECTORY")
+    if directory and (request.node.nodeid.startswith(DISK_PREFIXES) or request.node.get_closest_marker("disk")):
+        monkeypatch.setenv("TMPDIR", directory)
+        monkeypatch.setattr(tempfile, "tempdir", directory)
 
 
 @pytest.fixture(scope="session", autouse=True)

@@ -1,5 +1,7 @@
 # Sourced by scripts/test and .ci/run: runs named steps, continues after a failure and reports each step's duration.
 
+source scripts/host.sh
+
 step_results=()
 failed_step_count=0
 log_directory=${CARGO_TARGET_DIR:-target}/test-logs
@@ -14,10 +16,13 @@ record_step() {
 
 # Usage: run_step NAME COMMAND...
 run_step() {
-  local name=$1 start_seconds=$SECONDS status=0
+  local name=$1 start_seconds=$SECONDS start_ticks steal_percent status=0
   shift
   echo "==> $name"
+  start_ticks=$(read_steal_ticks)
   "$@" || status=1
+  steal_percent=$(compute_steal_percent $start_ticks)
+  ((steal_percent == 0)) || name+=" (the host took $steal_percent% of the CPU time)"
   record_step "$name" $status $((SECONDS - start_seconds))
 }
 
@@ -60,7 +65,7 @@ print_failed_tests() {
     sub(/^(thread .* panicked at|Error:) /, "") { message = ""; line_count = 0 }
     NF && line_count++ < 4 { message = message " " $0 }
     END { start_failure("") }
-  ' | cut -c 1-500
+  ' | cut -c 1-1500
 }
 
 # For steps that the following ones depend on.

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from devnet_process import find_memory_directory, find_program
+from devnet_process import find_program
 
 SEED = 1
 TIMEOUT_SECONDS = 900
@@ -21,6 +21,7 @@ TIMED_SCENARIOS = {
     "standing-swap",
     "withheld-batches",
 }
+DISK_SCENARIOS = {"copied-disks", "crash-all", "full-disk", "stale-disk"}
 FULL_WINDOW_ARGUMENTS = "version-4-bugs --case ignored-window-limit"
 PATCHED_SCENARIO = "faulty-node"
 
@@ -39,30 +40,30 @@ def list_run_arguments() -> list[str]:
     return [*cases_by_name, *(f"{name} {case}" for name, cases in cases_by_name.items() for case in cases[1:])]
 
 
-def build_environment(scenario_name: str) -> dict[str, str]:
-    directory = find_memory_directory() if scenario_name in TIMED_SCENARIOS else None
-    return os.environ | ({"TMPDIR": str(directory)} if directory else {})
-
-
 def summarize_failure(output: str) -> str:
     """Returns the errors and broken promises on one line, because pytest's summary has only a message's first line."""
     causes = re.findall(r"^(?:error|BROKEN|thread ).*(?:\n(?!held|unknown|error|BROKEN).+)?", output, re.MULTILINE)
     return " ".join("; ".join(causes or output.splitlines()[-5:]).split())
 
 
-def run_scenario(arguments: str, environment: dict[str, str], capfd: pytest.CaptureFixture[str]) -> None:
+def run_scenario(arguments: str, capfd: pytest.CaptureFixture[str]) -> None:
     command = [str(find_program("qledger-chaos")), "run", *arguments.split(), "--short", f"--seed={SEED}"]
     # pytest captures the timeline and the verdict, and prints them after a failure.
-    exit_status = subprocess.call(command, env=environment, timeout=TIMEOUT_SECONDS)
+    exit_status = subprocess.call(command, timeout=TIMEOUT_SECONDS)
     if exit_status != 0:
         output = "".join(capfd.readouterr())
         print(output)
         pytest.fail(f"exit status {exit_status}: {summarize_failure(output)}\n{shlex.join(command)}", pytrace=False)
 
 
+def list_marks(scenario_name: str) -> list[pytest.MarkDecorator]:
+    marks = ((pytest.mark.timed, TIMED_SCENARIOS), (pytest.mark.disk, DISK_SCENARIOS))
+    return [mark for mark, names in marks if scenario_name in names]
+
+
 def list_cases() -> list[object]:
     return [
-        pytest.param(arguments, marks=[pytest.mark.timed] if arguments.split()[0] in TIMED_SCENARIOS else [])
+        pytest.param(arguments, marks=list_marks(arguments.split()[0]))
         for arguments in list_run_arguments()
         if arguments != FULL_WINDOW_ARGUMENTS and arguments.split()[0] != PATCHED_SCENARIO
     ]
@@ -72,12 +73,12 @@ def list_cases() -> list[object]:
 def test_scenario_passes(arguments: str, capfd: pytest.CaptureFixture[str]) -> None:
     name = arguments.split()[0]
     options = " --ignore-speed-goals" if name in TIMED_SCENARIOS else ""
-    run_scenario(arguments + options, build_environment(name), capfd)
+    run_scenario(arguments + options, capfd)
 
 
 @pytest.mark.extended("executes 4.2 million orders, the least window_limit")
 def test_full_window_scenario_passes(capfd: pytest.CaptureFixture[str]) -> None:
-    run_scenario(FULL_WINDOW_ARGUMENTS, dict(os.environ), capfd)
+    run_scenario(FULL_WINDOW_ARGUMENTS, capfd)
 
 
 @pytest.mark.extended("starts a guard process for each start of a simulated signer")
@@ -93,7 +94,7 @@ def test_guards_stop_each_seeded_node_bug() -> None:
 @pytest.mark.extended("needs an idle machine")
 @pytest.mark.parametrize("name", sorted(TIMED_SCENARIOS))
 def test_timed_scenario_meets_its_speed_goal_on_disk(name: str, capfd: pytest.CaptureFixture[str]) -> None:
-    run_scenario(name, dict(os.environ), capfd)
+    run_scenario(name, capfd)
 
 
 @pytest.mark.extended("sends 1,000,000 payments, and needs 11 GB of disk")

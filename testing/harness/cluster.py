@@ -23,6 +23,7 @@ from devnet_process import find_program
 from lag_refusals import is_lag_refusal, repeat_while_refused
 from polling import SETUP_TIMEOUT_S, poll_until, wait_for_value
 from ports import iterate_free_ports
+from regression import RegressionError
 
 DEFAULT_SETTINGS: dict[str, object] = {
     "version": 1,
@@ -35,6 +36,8 @@ DEFAULT_SETTINGS: dict[str, object] = {
 }
 # An earlier program refuses these keys. The default delay would add a minute to each restart of the chain (F13).
 CURRENT_PROGRAM_SETTINGS: dict[str, object] = {"replica.restart_delay_ms": 0}
+
+open_clusters: list["Cluster"] = []
 
 
 class Response(NamedTuple):
@@ -92,20 +95,31 @@ class Cluster:
 
     def __enter__(self) -> Self:
         # pytest's tmp_path outlives the test, and can be too long for the admin socket.
-        self.directory = Path(self.resources.enter_context(tempfile.TemporaryDirectory(ignore_cleanup_errors=True)))
+        self.directory, self._are_files_kept = Path(tempfile.mkdtemp()), False
+        self.resources.callback(lambda: self._are_files_kept or shutil.rmtree(self.directory, ignore_errors=True))
         self.run_command("devnet generate --hosts=127.0.0.1 --dir", self.directory, *self._generate_options)
         self.genesis = json.loads((self.directory / "genesis.json").read_text())
         for index in self.indexes:
             self.genesis["validators"][index]["address"] = self.mesh_addresses[index]
         self.write_genesis()
         self.configure_nodes({})
+        open_clusters.append(self)
+        self.resources.callback(open_clusters.remove, self)
         return self
 
     def __exit__(self, error_type: object, *_: object) -> None:
         with self.resources:
             self.kill_processes(*self.processes)
-            for path in sorted(self.directory.glob("*.log")) if error_type else ():
-                print(path.name, *self.read_log(path.stem).splitlines()[-8:], sep="\n  ")
+            if error_type not in (None, RegressionError):
+                print(self.keep_files())
+
+    def keep_files(self) -> str:
+        """Keep `directory` after the test. Return its path and the end of each log."""
+        self._are_files_kept = True
+        lines = [f"The cluster's files are in {self.directory}"]
+        for path in sorted(self.directory.glob("*.log")):
+            lines += [path.name, *(f"  {line}" for line in self.read_log(path.stem).splitlines()[-20:])]
+        return "\n".join(lines)
 
     def reserve_address(self) -> str:
         return f"127.0.0.1:{next(self._ports)}"
