@@ -56,8 +56,13 @@ impl From<StorageError> for ApiError {
         match error {
             StorageError::IndexLagging { .. }
             | StorageError::PaymentSearchIncomplete
+            | StorageError::BlockUnavailable { .. }
             | StorageError::ArchiveUnavailable
             | StorageError::ArchiveSearchIncomplete => Self::new(ErrorCode::Overloaded, error),
+            StorageError::Unreadable { .. } => {
+                tracing::warn!(%error, "an API request failed");
+                Self::new(ErrorCode::Overloaded, "the node's disk failed a read; retry later, or ask another node")
+            }
             StorageError::Stopped(_) => Self::new(ErrorCode::Unhealthy, "the node's storage has stopped"),
             StorageError::StateDamaged(_) => Self::from_damage(),
             _ => Self::from_internal(error),

@@ -10,7 +10,11 @@ pub fn read_header(ledger: &Ledger, height: Height) -> Result<Option<CertifiedHe
     if head.tip.height == height {
         return Ok(head.certified.clone());
     }
-    let summary = ledger.get_block_summary(height)?;
+    let summary = match ledger.get_block_summary(height) {
+        // A start must not depend on it, because backfill replaces an unreadable block only after the start.
+        Err(qledger_storage::StorageError::BlockUnavailable { .. }) => None,
+        result => result?,
+    };
     Ok(summary
         .map(|summary| CertifiedHeader { header: summary.block.header.clone(), certificate: summary.certificate }))
 }

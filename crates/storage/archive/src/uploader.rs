@@ -472,6 +472,8 @@ impl Uploader {
     fn verify_volume(&self, ledger: &Ledger, volume: &Volume) -> Result<()> {
         let (store, stored, incomplete) =
             (&self.archive.store, ledger.list_stored_heights(), ledger.list_incomplete_heights());
+        // Unreadable batches are listed as incomplete too, but the disk may hold their only copy.
+        let is_readable = ledger.check_readable(volume.get_heights()).is_ok();
         let read_list = |list: &ObjectReference| {
             let name = list.build_list_name();
             decode_object::<Vec<ObjectReference>>(&name, &store.verify_object(&name, &list.hash)?)
@@ -490,7 +492,7 @@ impl Uploader {
                     let is_outdated =
                         pack.get_heights().zip(decode_object::<Vec<Vec<u8>>>(&name, &bytes)?).any(|(height, block)| {
                             stored.contains(&height)
-                                && !incomplete.contains(&height)
+                                && !(is_readable && incomplete.contains(&height))
                                 && is_packed_without_batches(&block)
                         });
                     if is_outdated { Err(ArchiveError::Damaged(name).into()) } else { Ok(bytes.len()) }

@@ -33,6 +33,11 @@ impl StateError {
         matches!(self, Self::InvalidCheckpoint { .. } | Self::RootMismatch { .. })
     }
 
+    /// Whether the disk failed a read, which says nothing about the stored content.
+    pub fn is_unreadable(&self) -> bool {
+        matches!(self, Self::Io { error, .. } if error.raw_os_error() == Some(libc::EIO))
+    }
+
     pub(crate) fn wrap_io(path: &Path) -> impl Fn(io::Error) -> Self {
         |error| Self::Io { path: path.to_owned(), error }
     }

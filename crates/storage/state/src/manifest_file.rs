@@ -57,7 +57,11 @@ fn treat_loss_as_damage(error: StateError) -> StateError {
 
 /// The files that the checkpoint at `path` consists of, including `path`. Verifies only a manifest's own checksum.
 pub fn list_checkpoint_files(path: &Path) -> Result<Vec<PathBuf>, StateError> {
-    let names = if is_manifest(path) { ManifestFile::read_file(path)?.file_names } else { Vec::new() };
+    let names = match is_manifest(path).then(|| std::fs::read(path).map_err(StateError::wrap_io(path))) {
+        Some(Err(error)) if error.is_unreadable() => return Err(error),
+        Some(bytes) => ManifestFile::decode_file(path, &bytes.map_err(treat_loss_as_damage)?)?.file_names,
+        None => Vec::new(),
+    };
     Ok(names.iter().map(|name| path.with_file_name(name)).chain([path.to_owned()]).collect())
 }
 
@@ -91,8 +95,11 @@ impl ManifestFile {
     }
 
     pub fn read_file(path: &Path) -> Result<Self, StateError> {
+        Self::decode_file(path, &std::fs::read(path).map_err(StateError::wrap_io(path)).map_err(treat_loss_as_damage)?)
+    }
+
+    fn decode_file(path: &Path, bytes: &[u8]) -> Result<Self, StateError> {
         let describe_damage = |reason| StateError::InvalidCheckpoint { path: path.to_owned(), reason };
-        let bytes = std::fs::read(path).map_err(StateError::wrap_io(path)).map_err(treat_loss_as_damage)?;
         let (version, content) = (bytes.split_last_chunk())
             .filter(|(content, checksum)| crc32fast::hash(content).to_le_bytes() == **checksum)
             .and_then(|(content, _)| content.strip_prefix(&MAGIC)?.split_first_chunk())

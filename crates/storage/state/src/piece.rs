@@ -61,7 +61,11 @@ impl MappedFile {
     /// The caller's next checksum shows whether the repair succeeded.
     pub fn repair_range(&self, range: Range<usize>, handler: &RepairHandler) {
         let (mut inode, path) = (self.inode.lock(), self.path.as_path());
-        let is_unlinked = !path.metadata().is_ok_and(|metadata| metadata.ino() == *inode);
+        // After any other error the file may be intact, while the mapping has zeros for each page that failed a read.
+        let is_unlinked = match path.metadata() {
+            Ok(metadata) => metadata.ino() != *inode,
+            Err(error) => error.kind() == std::io::ErrorKind::NotFound,
+        };
         handler(RepairRequest { path, range, unlinked_content: is_unlinked.then_some(&self.mapping) });
         if let Ok(file) = File::open(path)
             && let Ok(metadata) = file.metadata()
@@ -267,4 +271,26 @@ pub(crate) fn complete_chunk(
         output.truncate(range.end);
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn test_bug_3201_failed_stat_does_not_replace_the_file_with_its_mapping() {
+        let root = tempfile::tempdir().unwrap();
+        let directory = root.path().join("checkpoints");
+        std::fs::create_dir(&directory).unwrap();
+        std::fs::write(directory.join("0.part"), [1]).unwrap();
+        let file = MappedFile::open(&directory.join("0.part")).unwrap();
+        let build_handler = |is_unlinked: bool| -> RepairHandler {
+            Arc::new(move |request| assert_eq!(request.unlinked_content.is_some(), is_unlinked))
+        };
+        std::fs::remove_dir_all(&directory).unwrap();
+        file.repair_range(0..1, &build_handler(true));
+        // `stat` now fails with `ELOOP`, which says as little about the file as `EIO`.
+        std::os::unix::fs::symlink(&directory, &directory).unwrap();
+        file.repair_range(0..1, &build_handler(false));
+    }
 }

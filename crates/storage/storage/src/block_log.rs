@@ -23,7 +23,7 @@ use crate::files::{build_numbered_path, list_numbers, remove_file};
 use crate::log_file::{Extent, LogFile};
 use crate::manifest::Manifest;
 use crate::member_outputs::MemberOutputs;
-use crate::monitor::Monitor;
+use crate::monitor::{Monitor, ReadOutcome};
 
 pub const SEGMENT_HEIGHTS: u64 = 64;
 const MAX_IDLE_SEGMENTS: usize = 16;
@@ -65,7 +65,11 @@ struct Slot {
 
 impl Slot {
     fn is_complete(&self) -> bool {
-        self.block.is_some() && self.manifest.is_some_and(|(_, flags)| flags.is_complete)
+        self.block.is_some() && self.has_complete_manifest()
+    }
+
+    fn has_complete_manifest(&self) -> bool {
+        self.manifest.is_some_and(|(_, flags)| flags.is_complete)
     }
 }
 
@@ -74,6 +78,8 @@ struct Tail {
     end: u64,
     is_sealed: bool,
     is_pruned: bool,
+    /// An unreadable sector may have hidden records from the scan.
+    is_scan_incomplete: bool,
 }
 
 struct Segment {
@@ -114,9 +120,21 @@ impl Segment {
     }
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum RecordKind {
+    Block,
+    Manifest,
+}
+
 #[derive(Default, Clone)]
 pub struct Coverage {
     pub stored: RangeSet<Height>,
+    /// Heights that left `stored` because a read failed. Their records are unchanged.
+    pub unreadable: RangeSet<Height>,
+    /// Heights whose manifest, or a batch that it locates, failed a read. Only a complete manifest may replace theirs.
+    pub unreadable_batches: RangeSet<Height>,
+    /// Heights that are or were in either of those sets.
+    pub failed_reads: RangeSet<Height>,
     pub with_manifest: RangeSet<Height>,
     /// Heights whose manifest locates every batch.
     pub with_batches: RangeSet<Height>,
@@ -127,6 +145,18 @@ pub struct Coverage {
 }
 
 impl Coverage {
+    /// The heights whose block may be on the disk, readable or not.
+    pub fn list_held_heights(&self) -> RangeSet<Height> {
+        &self.stored | &self.unreadable
+    }
+
+    fn get_unreadable(&mut self, kind: RecordKind) -> &mut RangeSet<Height> {
+        match kind {
+            RecordKind::Block => &mut self.unreadable,
+            RecordKind::Manifest => &mut self.unreadable_batches,
+        }
+    }
+
     fn remove_heights(&mut self, heights: Range<Height>) {
         for set in [&mut self.stored, &mut self.with_manifest, &mut self.with_batches] {
             set.remove(heights.clone());
@@ -160,10 +190,10 @@ impl BlockLog {
         let first_height = sealed_starts.first().copied();
         let coverage = Mutex::new(Coverage {
             first_height,
-            loss_count: 0,
             with_manifest: stored.clone(),
             with_batches: stored.clone(),
             stored,
+            ..Coverage::default()
         });
         let log = Self {
             directory,
@@ -189,6 +219,40 @@ impl BlockLog {
 
     pub fn has_block(&self, height: Height) -> bool {
         self.coverage.lock().stored.contains(&height)
+    }
+
+    /// Whether the height is in [`Coverage::unreadable`] or [`Coverage::unreadable_batches`], according to `kind`.
+    pub fn is_unreadable(&self, height: Height, kind: RecordKind) -> bool {
+        self.coverage.lock().get_unreadable(kind).contains(&height)
+    }
+
+    /// For a caller that has not found the block or its batches. Fails if a failed read can be the cause, also if the
+    /// height has become readable since.
+    pub fn check_absence(&self, height: Height, kind: RecordKind) -> Result<()> {
+        let mut coverage = self.coverage.lock();
+        let present = if kind == RecordKind::Block { &coverage.stored } else { &coverage.with_batches };
+        let is_restored = present.contains(&height) && coverage.failed_reads.contains(&height);
+        if is_restored || coverage.get_unreadable(kind).contains(&height) {
+            return Err(StorageError::BlockUnavailable { height });
+        }
+        Ok(())
+    }
+
+    pub fn set_unreadable(&self, height: Height, kind: RecordKind, is_unreadable: bool) -> Result<()> {
+        let segment = self.load_segment(height)?;
+        self.update_slots(&segment, |_| self.update_unreadable(height, kind, is_unreadable));
+        Ok(())
+    }
+
+    /// Call it within [`Self::update_slots`], which derives the other sets.
+    fn update_unreadable(&self, height: Height, kind: RecordKind, is_unreadable: bool) {
+        let mut coverage = self.coverage.lock();
+        if is_unreadable {
+            coverage.get_unreadable(kind).insert(height..height + 1);
+            coverage.failed_reads.insert(height..height + 1);
+        } else {
+            coverage.get_unreadable(kind).remove(height..height + 1);
+        }
     }
 
     fn build_path(&self, segment: &Segment, is_sealed: bool) -> PathBuf {
@@ -236,16 +300,28 @@ impl BlockLog {
             if !is_durable && let Some(_guard) = self.begin_repair() {
                 file.recover_tail(synced_end, scan.end)?;
             }
-            *tail = Tail { end: scan.end, is_sealed, is_pruned: false };
+            *tail = Tail { end: scan.end, is_sealed, is_pruned: false, is_scan_incomplete: !scan.is_complete };
             segment.file.get_or_init(|| file);
             break;
         }
         self.recovered_heights.lock().insert(segment.heights.clone());
         let is_lost = |(height, slot): &(Height, &Slot)| slot.block.is_none() && self.has_block(*height);
-        if let Some((height, _)) = segment.heights.clone().zip(&slots).find(is_lost) {
+        if let Some((height, _)) = segment.heights.clone().zip(&slots).find(is_lost)
+            && !tail.is_scan_incomplete
+        {
             self.monitor.report_damage(&format_args!("block {height} is missing from {}", self.directory.display()));
         }
-        self.update_slots(segment, |stored_slots| *stored_slots = slots);
+        self.update_slots(segment, |stored_slots| {
+            for (height, slot) in segment.heights.clone().zip(&slots).filter(|_| tail.is_scan_incomplete) {
+                if slot.block.is_none() {
+                    self.update_unreadable(height, RecordKind::Block, true);
+                }
+                if !slot.has_complete_manifest() {
+                    self.update_unreadable(height, RecordKind::Manifest, true);
+                }
+            }
+            *stored_slots = slots;
+        });
         self.update_name(segment, tail)
     }
 
@@ -260,11 +336,13 @@ impl BlockLog {
         coverage.loss_count += segment.heights.clone().zip(slots.iter()).filter(is_lost).count() as u64;
         coverage.remove_heights(segment.heights.clone());
         for (height, slot) in segment.heights.clone().zip(slots.iter()).filter(|(_, slot)| slot.block.is_some()) {
-            coverage.stored.insert(height..height + 1);
+            if !coverage.unreadable.contains(&height) {
+                coverage.stored.insert(height..height + 1);
+            }
             if slot.manifest.is_some() {
                 coverage.with_manifest.insert(height..height + 1);
             }
-            if slot.is_complete() {
+            if slot.is_complete() && !coverage.unreadable_batches.contains(&height) {
                 coverage.with_batches.insert(height..height + 1);
             }
         }
@@ -338,6 +416,8 @@ impl BlockLog {
         file.sync_data()?;
         self.update_slots(segment, |slots| {
             records.into_iter().for_each(|(key, extent)| segment.insert_record(slots, key, extent));
+            finalized.inspect(|_| self.update_unreadable(height, RecordKind::Block, false));
+            manifest.inspect(|_| self.update_unreadable(height, RecordKind::Manifest, false));
         });
         self.update_name(segment, tail)
     }
@@ -357,23 +437,42 @@ impl BlockLog {
         self.load_segment(height).map(drop)
     }
 
+    /// Scans the segment that holds `height` again if an unreadable sector may have hidden records. Returns whether none
+    /// is hidden now.
+    pub fn complete_scan(&self, height: Height) -> Result<bool> {
+        let segment = self.load_segment(height)?;
+        let mut tail = segment.tail.lock();
+        if tail.is_scan_incomplete && !tail.is_pruned {
+            self.monitor.escalate_write_error(self.scan_segment(&segment, &mut tail))?;
+        }
+        Ok(!tail.is_scan_incomplete)
+    }
+
     /// Reads the record that `select` picks, and deletes it if it is damaged. It then reads the record which that one
-    /// replaced, because the next scan would restore it unverified.
+    /// replaced, because the next scan would restore it unverified. An unreadable record is only listed.
     fn read_record<M: Copy, T>(
         &self,
         height: Height,
+        kind: RecordKind,
         select: impl Fn(&mut Slot) -> &mut Option<(Extent, M)>,
         read: impl Fn(&LogFile, Extent, M) -> Result<T>,
-    ) -> Result<Option<T>> {
-        if !self.has_block(height) {
-            return Ok(None);
-        }
+    ) -> Result<ReadOutcome<T>> {
         let segment = self.load_segment(height)?;
         let index = segment.get_slot_index(height);
         let record = *select(&mut segment.slots.lock()[index]);
-        let (Some(file), Some((extent, metadata))) = (segment.file.get(), record) else { return Ok(None) };
-        let value = self.monitor.filter_damage(read(file, extent, metadata))?;
-        if value.is_none()
+        let (Some(file), Some((extent, metadata))) = (segment.file.get(), record) else {
+            return Ok(ReadOutcome::Absent);
+        };
+        let outcome = self.monitor.classify_read(read(file, extent, metadata))?;
+        if let ReadOutcome::Unreadable(error) = &outcome {
+            self.update_slots(&segment, |slots| {
+                let is_current = select(&mut slots[index]).is_some_and(|(other, _)| other == extent);
+                if is_current && !self.is_unreadable(height, kind) {
+                    self.monitor.report_unreadable(error);
+                    self.update_unreadable(height, kind, true);
+                }
+            });
+        } else if let ReadOutcome::Absent = outcome
             && let Some(guard) = self.begin_repair()
         {
             let mut tail = segment.tail.lock();
@@ -387,19 +486,45 @@ impl BlockLog {
             let result = self.update_name(&segment, &mut tail).and_then(|()| file.delete_record(extent));
             self.monitor.escalate_write_error(result)?;
             drop((tail, guard));
-            return self.read_record(height, select, read);
+            return self.read_record(height, kind, select, read);
         }
-        Ok(value)
+        Ok(outcome)
     }
 
-    pub fn read_manifest(&self, height: Height) -> Result<Option<Manifest>> {
+    /// Returns `None` also if the block is unreadable, which [`Self::is_unreadable`] then tells.
+    fn read_block_record<T>(
+        &self,
+        height: Height,
+        read: impl Fn(&LogFile, Extent, Layout) -> Result<T>,
+    ) -> Result<Option<T>> {
+        if !self.has_block(height) {
+            return Ok(None);
+        }
+        Ok(self.read_record(height, RecordKind::Block, |slot| &mut slot.block, read)?.into_found())
+    }
+
+    /// Reads the block, also if it is listed as unreadable.
+    pub fn probe_block(&self, height: Height) -> Result<ReadOutcome<FinalizedBlock>> {
+        let read_block = |file: &LogFile, extent, layout| self.reader.read_block(file, extent, layout);
+        self.read_record(height, RecordKind::Block, |slot| &mut slot.block, read_block)
+    }
+
+    pub fn probe_manifest(&self, height: Height) -> Result<ReadOutcome<Manifest>> {
         let read_manifest = |file: &LogFile, extent: Extent, flags: ManifestFlags| {
             if flags.is_plain {
                 return file.read_value(extent);
             }
             Manifest::decode_compact(&file.read_payload(extent)?).ok_or_else(|| file.build_damage_error(extent.offset))
         };
-        self.read_record(height, |slot| &mut slot.manifest, read_manifest)
+        self.read_record(height, RecordKind::Manifest, |slot| &mut slot.manifest, read_manifest)
+    }
+
+    /// Returns `None` also if the manifest is unreadable, which [`Self::is_unreadable`] then tells.
+    pub fn read_manifest(&self, height: Height) -> Result<Option<Manifest>> {
+        let coverage = self.coverage.lock();
+        let is_held = coverage.stored.contains(&height) || coverage.unreadable.contains(&height);
+        drop(coverage);
+        if is_held { Ok(self.probe_manifest(height)?.into_found()) } else { Ok(None) }
     }
 
     pub fn has_manifest(&self, height: Height) -> bool {
@@ -418,7 +543,7 @@ impl BlockLog {
 
     /// Verifies the checksums of the block's own record, and returns its length.
     pub fn verify_record(&self, height: Height) -> Result<Option<u64>> {
-        self.read_record(height, |slot| &mut slot.block, |file, extent, _| Ok(file.read_payload(extent)?.len() as u64))
+        self.read_block_record(height, |file, extent, _| Ok(file.read_payload(extent)?.len() as u64))
     }
 
     pub fn read_encoded_block(&self, height: Height) -> Result<Option<Vec<u8>>> {
@@ -427,19 +552,15 @@ impl BlockLog {
 
     /// Damage to a transaction from which a receipt is derived counts as damage to the block.
     pub fn read_block(&self, height: Height) -> Result<Option<FinalizedBlock>> {
-        self.read_record(
-            height,
-            |slot| &mut slot.block,
-            |file, extent, layout| self.reader.read_block(file, extent, layout),
-        )
+        self.read_block_record(height, |file, extent, layout| self.reader.read_block(file, extent, layout))
     }
 
     pub fn read_summary(&self, height: Height) -> Result<Option<BlockSummary>> {
-        Ok(self.read_record(height, |slot| &mut slot.block, block_record::read_prefix)?.map(|(summary, _)| summary))
+        Ok(self.read_block_record(height, block_record::read_prefix)?.map(|(summary, _)| summary))
     }
 
     pub fn read_times(&self, height: Height) -> Result<Option<BlockTimes>> {
-        let prefix = self.read_record(height, |slot| &mut slot.block, block_record::read_prefix)?;
+        let prefix = self.read_block_record(height, block_record::read_prefix)?;
         Ok(prefix.map(|(summary, stored)| BlockTimes::new(&summary.block.header, stored)))
     }
 
@@ -464,17 +585,17 @@ impl BlockLog {
                 clamp_indexes(indexes.clone(), layout.receipt_count as usize),
             )
         };
-        self.read_record(height, |slot| &mut slot.block, read_receipts)
+        self.read_block_record(height, read_receipts)
     }
 
     pub fn read_member_outputs(&self, height: Height, member: MemberId) -> Result<Option<MemberOutputs>> {
         let read_outputs =
             |file: &LogFile, extent, layout| self.reader.read_member_outputs(file, extent, layout, member);
-        self.read_record(height, |slot| &mut slot.block, read_outputs)
+        self.read_block_record(height, read_outputs)
     }
 
     pub fn read_receipt_scheme(&self, height: Height) -> Result<Option<ReceiptScheme>> {
-        self.read_record(height, |slot| &mut slot.block, block_record::read_receipt_scheme)
+        self.read_block_record(height, block_record::read_receipt_scheme)
     }
 
     /// Deletes the segments below `first_kept_height`, which must start a segment.
@@ -486,8 +607,13 @@ impl BlockLog {
             // Not scanned, so that an unreadable file is deleted too.
             let segment = self.get_segment(start);
             let mut tail = segment.tail.lock();
-            self.coverage.lock().remove_heights(segment.heights.clone());
             *segment.slots.lock() = vec![Slot::default(); SEGMENT_HEIGHTS as usize];
+            let mut coverage = self.coverage.lock();
+            coverage.remove_heights(segment.heights.clone());
+            coverage.unreadable.remove(segment.heights.clone());
+            coverage.unreadable_batches.remove(segment.heights.clone());
+            coverage.failed_reads.remove(segment.heights.clone());
+            drop(coverage);
             (tail.is_sealed, tail.is_pruned) = (false, true);
             [false, true].into_iter().try_for_each(|is_sealed| remove_file(&self.build_path(&segment, is_sealed)))?;
             // An open descriptor would keep the bytes allocated.

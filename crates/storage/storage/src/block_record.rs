@@ -86,7 +86,7 @@ impl OutputEncoder {
         if self.input.as_ref() != Some(&input) {
             let mut batches = Vec::with_capacity(input.1.len());
             for (hash, location) in &input.1 {
-                batches.extend(location.get_address().zip(log.read_batch(*location, hash)?));
+                batches.extend(location.get_address().zip(log.read_batch(*location, hash)?.into_found()));
             }
             let sources: Vec<_> = batches.iter().map(|(address, batch)| (*address, batch.get_transactions())).collect();
             (self.input, self.bytes) = (Some(input), codec::encode_outputs(chain_id, outputs, &sources));

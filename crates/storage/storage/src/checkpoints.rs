@@ -188,6 +188,13 @@ impl CheckpointStore {
             match list_checkpoint_files(&path) {
                 // Recovery reports the damage if it needs this checkpoint.
                 Err(error) if error.is_damage() => catalog.insert_closed(height, vec![path]),
+                // Its parts are unknown, so it keeps every file that it can refer to.
+                Err(error) if error.is_unreadable() => {
+                    let mut paths = store.list_protected_paths()?;
+                    paths.retain(|other| other.file_prefix() <= path.file_prefix());
+                    paths.retain(|other| other.extension() != Some(HEAD_EXTENSION.as_ref()));
+                    catalog.insert_closed(height, paths);
+                }
                 files => catalog.insert_closed(height, files?),
             }
         }
@@ -200,6 +207,10 @@ impl CheckpointStore {
         let mut catalog = self.catalog.lock();
         let files = catalog.remove_entry(height);
         catalog.damaged_files.extend(files);
+    }
+
+    pub fn stop_serving(&self, height: Height) {
+        self.catalog.lock().served.retain(|served| served.head.tip.height != height);
     }
 
     /// Whether a withdrawn checkpoint refers to a file that the checkpoint of `height` added.

@@ -13,6 +13,12 @@ pub enum StorageError {
     Format { path: PathBuf, reason: String },
     #[error("cannot read {}: {reason}", path.display())]
     Read { path: PathBuf, reason: String },
+    /// `EIO`, which says nothing about the stored bytes: a bad sector and an outage of the volume look the same.
+    #[error("cannot read {} at offset {offset}: input/output error", path.display())]
+    Unreadable { path: PathBuf, offset: u64 },
+    /// A read of the block or of its batches was [`Self::Unreadable`].
+    #[error("the node's disk failed a read of block {height}; retry later, or ask another node")]
+    BlockUnavailable { height: u64 },
     /// Fatal: after a failed write or sync, the contents of the page cache say nothing about the disk.
     #[error("cannot write or sync {}: {reason}, then restart the node", path.display())]
     Write { path: PathBuf, reason: String },

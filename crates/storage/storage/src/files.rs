@@ -35,16 +35,11 @@ pub fn read_bytes(file: &File, path: &Path, offset: u64, length: usize) -> Resul
         Err(error) if error.kind() == ErrorKind::UnexpectedEof => {
             Err(StorageError::Damaged { path: path.into(), offset })
         }
+        Err(error) if error.raw_os_error() == Some(libc::EIO) => {
+            Err(StorageError::Unreadable { path: path.into(), offset })
+        }
         result => result.map(|()| bytes).map_read_error(path),
     }
-}
-
-/// Like [`read_bytes`], for data that can be fetched again: a range that fails twice with `EIO` is damaged.
-pub fn read_replaceable_bytes(file: &File, path: &Path, offset: u64, length: usize) -> Result<Vec<u8>> {
-    read_bytes(file, path, offset, length).map_err(|error| match file.read_exact_at(&mut vec![0; length], offset) {
-        Err(cause) if cause.raw_os_error() == Some(libc::EIO) => StorageError::Damaged { path: path.into(), offset },
-        _ => error,
-    })
 }
 
 /// Replaces `target` with a synced copy of `source`. The caller syncs the directory.

@@ -1,7 +1,8 @@
 //! Everything that a node keeps on disk (`spec/storage.md`), behind the thread-safe [`Ledger`].
 //!
 //! No read returns data that fails its checksum. Such data is dropped and reads as absent, so that it is fetched
-//! again or rebuilt.
+//! again or rebuilt. Data that the disk fails to read is unavailable: it is both read and fetched again, and it stays
+//! on the disk unchanged.
 
 mod ancestor_file;
 mod archive;

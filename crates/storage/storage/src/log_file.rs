@@ -14,7 +14,7 @@ use qledger_files::{evict_pages, read_around_bad_sectors, rewrite_durably, start
 
 use crate::codec::{DecodeError, DecodeResult};
 use crate::error::{IoContext, Result, StorageError};
-use crate::files::{allow_missing, compute_checksum, copy_file, read_replaceable_bytes};
+use crate::files::{allow_missing, compute_checksum, copy_file, read_bytes};
 use crate::monitor::Monitor;
 
 const LIVE_MARKER: &[u8; 8] = b"\xC5QLRlive";
@@ -61,6 +61,8 @@ pub struct Scan<K> {
     pub records: Vec<(K, Extent)>,
     /// The end of the last record. Anything after it is a torn tail.
     pub end: u64,
+    /// False if an unreadable sector may hide records.
+    pub is_complete: bool,
 }
 
 pub struct LogFile {
@@ -152,14 +154,14 @@ impl LogFile {
         match self.scan_readable(max_length, monitor)? {
             (scan, false) => Ok(scan),
             // An outage of the volume looks the same, and the caller would truncate confirmed records as a torn tail.
-            (_, true) => Err(std::io::Error::from_raw_os_error(libc::EIO)).map_read_error(&self.path),
+            (scan, true) => Err(StorageError::Unreadable { path: self.path.clone(), offset: scan.end }),
         }
     }
 
     /// Also returns whether a sector after the last record is unreadable, so that more records may follow.
     pub fn scan_readable<K: BorshDeserialize>(&self, max_length: u64, monitor: &Monitor) -> Result<(Scan<K>, bool)> {
         let file_length = self.file.read().metadata().map_read_error(&self.path)?.len().min(max_length);
-        let (mut scan, mut offset) = (Scan { records: Vec::new(), end: 0 }, 0);
+        let (mut scan, mut offset) = (Scan { records: Vec::new(), end: 0, is_complete: true }, 0);
         let mut bad_end = 0;
         while offset < file_length {
             let Some((key, extent)) = self.read_header(offset, file_length, &mut bad_end)? else {
@@ -171,11 +173,13 @@ impl LogFile {
             }
             if offset != scan.end {
                 monitor.report_damaged_header(&self.path, scan.end);
+                scan.is_complete &= bad_end <= scan.end;
             }
             scan.records.extend(key.map(|key| (key, extent)));
             (offset, scan.end) = (extent.get_end(), extent.get_end());
         }
         let is_tail_unreadable = bad_end > scan.end;
+        scan.is_complete &= !is_tail_unreadable;
         Ok((scan, is_tail_unreadable))
     }
 
@@ -272,7 +276,7 @@ impl LogFile {
     /// The caller verifies the key.
     pub fn read_key<K: BorshDeserialize>(&self, extent: Extent) -> Result<K> {
         let length = MAX_KEY_BYTES.min(extent.key_length as usize);
-        let bytes = read_replaceable_bytes(&self.file.read(), &self.path, extent.offset + HEADER_BYTES as u64, length)?;
+        let bytes = read_bytes(&self.file.read(), &self.path, extent.offset + HEADER_BYTES as u64, length)?;
         borsh::from_slice(&bytes).map_err(|_| self.build_damage_error(extent.offset))
     }
 
@@ -293,7 +297,7 @@ impl LogFile {
         let start = pages.start * PAGE_BYTES;
         let end = (pages.end * PAGE_BYTES).min(extent.payload_length as usize);
         let table_offset = extent.get_table_offset() + 4 * pages.start as u64;
-        let read_span = |offset, length| read_replaceable_bytes(&self.file.read(), &self.path, offset, length);
+        let read_span = |offset, length| read_bytes(&self.file.read(), &self.path, offset, length);
         // The first pages follow the table of checksums, so one system call reads both.
         let gap = (extent.get_payload_offset() - table_offset) as usize + start;
         let (mut bytes, separate_table) = match gap <= PAGE_BYTES {

@@ -1,6 +1,6 @@
 //! Membership transitions and recorded evidence. Retention never deletes them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -9,8 +9,8 @@ use parking_lot::Mutex;
 use qledger_types::{Block, Evidence, Genesis, Height, LIFETIME_LIMIT, MembershipTransition, Operation, encode};
 
 use crate::error::Result;
-use crate::log_file::{Extent, LogFile};
-use crate::monitor::Monitor;
+use crate::log_file::{Extent, LogFile, Scan};
+use crate::monitor::{Monitor, ReadOutcome};
 
 pub const FILE_NAME: &str = "membership.log";
 
@@ -34,6 +34,10 @@ struct Contents {
     end: u64,
     /// The largest window of any membership so far.
     window_heights: u64,
+    /// A failed read may have left a record out of `transitions` or `evidence`.
+    needs_reread: bool,
+    /// The records that were reported as unreadable. They stay in the log after their replacement.
+    unreadable_offsets: BTreeSet<u64>,
 }
 
 impl Contents {
@@ -57,7 +61,8 @@ pub fn read_stored_transitions(data_directory: &Path) -> Result<BTreeMap<u64, Me
     let monitor = Monitor::new(Arc::new(drop), Arc::default());
     for (key, extent) in file.scan_records(&monitor)?.records {
         if let Key::Transition { epoch: epoch @ 1.. } = key {
-            transitions.extend(monitor.filter_damage(file.read_value(extent))?.map(|transition| (epoch, transition)));
+            let transition = monitor.classify_read(file.read_value(extent))?.into_found();
+            transitions.extend(transition.map(|transition| (epoch, transition)));
         }
     }
     Ok(transitions)
@@ -85,19 +90,64 @@ impl MembershipLog {
         let file = LogFile::create(&data_directory.join(FILE_NAME))?;
         let scan = file.scan_records(&monitor)?;
         file.recover_tail(0, scan.end)?;
-        let mut contents = Contents {
+        let contents = Contents {
             end: scan.end,
             window_heights: genesis.build_membership().get_window_heights(),
             ..Contents::default()
         };
-        for (key, extent) in scan.records {
-            match (key, monitor.filter_damage(file.read_payload(extent))?) {
-                (_, None) => file.delete_record(extent)?,
-                (Key::Transition { epoch }, _) => contents.insert_transition(epoch, extent, &file.read_value(extent)?),
-                (Key::Evidence { height }, _) => _ = contents.evidence.insert(height, file.read_value(extent)?),
+        let log = Self { file, monitor, contents: Mutex::new(contents) };
+        let is_complete = log.load_records(scan)?;
+        log.contents.lock().needs_reread = !is_complete;
+        Ok(log)
+    }
+
+    /// Deletes the record if it is damaged, and leaves an unreadable one to [`Self::reread_records`].
+    fn read_record<T>(&self, extent: Extent, read: impl Fn(&LogFile, Extent) -> Result<T>) -> Result<Option<T>> {
+        match self.monitor.classify_read(read(&self.file, extent))? {
+            ReadOutcome::Found(value) => return Ok(Some(value)),
+            ReadOutcome::Absent => {
+                if let Ok(_guard) = self.monitor.begin_write() {
+                    self.monitor.escalate_write_error(self.file.delete_record(extent))?;
+                }
+            }
+            ReadOutcome::Unreadable(error) => {
+                if self.contents.lock().unreadable_offsets.insert(extent.offset) {
+                    self.monitor.report_unreadable(&error);
+                }
             }
         }
-        Ok(Self { file, monitor, contents: Mutex::new(contents) })
+        Ok(None)
+    }
+
+    /// Loads the records of `scan` whose keys are not loaded. Returns whether it has read all of them.
+    fn load_records(&self, scan: Scan<Key>) -> Result<bool> {
+        let mut is_complete = scan.is_complete;
+        for (key, extent) in scan.records {
+            let loaded = match key {
+                Key::Transition { epoch } if !self.contents.lock().transitions.contains_key(&epoch) => self
+                    .read_record(extent, LogFile::read_value)?
+                    .map(|transition| self.contents.lock().insert_transition(epoch, extent, &transition)),
+                Key::Evidence { height } if !self.has_evidence(height) => self
+                    .read_record(extent, LogFile::read_value)?
+                    .map(|evidence| _ = self.contents.lock().evidence.insert(height, evidence)),
+                _ => Some(()),
+            };
+            is_complete &= loaded.is_some();
+        }
+        Ok(is_complete)
+    }
+
+    /// Loads the records that failed reads left out. Returns whether none is left out any more.
+    pub fn reread_records(&self) -> Result<bool> {
+        let mut contents = self.contents.lock();
+        let (end, needs_reread) = (contents.end, std::mem::take(&mut contents.needs_reread));
+        drop(contents);
+        if !needs_reread {
+            return Ok(true);
+        }
+        let result = self.file.scan_prefix(end, &self.monitor).and_then(|scan| self.load_records(scan));
+        self.contents.lock().needs_reread |= result != Ok(true);
+        result
     }
 
     /// Reads the log from the disk, forgets damaged transitions, and writes damaged evidence again. Returns its length.
@@ -113,8 +163,8 @@ impl MembershipLog {
             self.monitor.report_damaged_header(self.file.get_path(), scan.end);
         }
         for (key, extent) in scan.records {
-            match (key, self.monitor.filter_damage(self.file.read_payload(extent))?) {
-                (_, None) => self.file.delete_record(extent)?,
+            match (key, self.read_record(extent, LogFile::read_payload)?) {
+                (_, None) => {}
                 (Key::Transition { epoch }, _) => _ = lost_transitions.remove(&epoch),
                 (Key::Evidence { height }, _) => _ = lost_evidence.remove(&height),
             }
@@ -122,6 +172,7 @@ impl MembershipLog {
         let mut contents = self.contents.lock();
         self.file.restore_if_deleted(self.file.get_path(), &self.monitor)?;
         contents.transitions.retain(|epoch, _| !lost_transitions.contains_key(epoch));
+        contents.needs_reread |= !lost_transitions.is_empty();
         for (height, evidence) in lost_evidence {
             contents.end =
                 self.file.write_record(contents.end, &Key::Evidence { height }, &[&encode(&evidence)])?.get_end();
@@ -172,9 +223,11 @@ impl MembershipLog {
     /// The transition to the membership of `epoch`.
     pub fn read_transition(&self, epoch: u64) -> Result<Option<MembershipTransition>> {
         let Some(extent) = self.contents.lock().transitions.get(&epoch).copied() else { return Ok(None) };
-        let transition = self.monitor.filter_damage(self.file.read_value(extent))?;
+        let transition = self.read_record(extent, LogFile::read_value)?;
         if transition.is_none() {
-            self.contents.lock().transitions.remove(&epoch);
+            let mut contents = self.contents.lock();
+            contents.transitions.remove(&epoch);
+            contents.needs_reread = true;
         }
         Ok(transition)
     }

@@ -26,6 +26,21 @@ pub enum StorageEvent {
 
 pub type EventHandler = Arc<dyn Fn(StorageEvent) + Send + Sync>;
 
+/// The result of reading a record.
+pub enum ReadOutcome<T> {
+    Found(T),
+    /// The stored bytes are proved wrong or missing, so the record may be deleted.
+    Absent,
+    /// The record may be intact, so it must stay until it has a verified replacement.
+    Unreadable(StorageError),
+}
+
+impl<T> ReadOutcome<T> {
+    pub fn into_found(self) -> Option<T> {
+        if let Self::Found(value) = self { Some(value) } else { None }
+    }
+}
+
 /// They outlive each ledger, because damage can end one.
 #[derive(Debug, Default)]
 pub struct Counters {
@@ -136,6 +151,20 @@ impl Monitor {
             }
             result => result.map(Some),
         }
+    }
+
+    /// Reports damage. The caller reports an unreadable record, because it reads that repeatedly.
+    pub fn classify_read<T>(&self, result: Result<T>) -> Result<ReadOutcome<T>> {
+        match self.filter_damage(result) {
+            Err(error @ StorageError::Unreadable { .. }) => Ok(ReadOutcome::Unreadable(error)),
+            result => Ok(result?.map_or(ReadOutcome::Absent, ReadOutcome::Found)),
+        }
+    }
+
+    /// Counts as damage, because the disk needs the operator's attention either way.
+    pub fn report_unreadable(&self, error: &StorageError) {
+        self.counters.damage_count.fetch_add(1, Ordering::Relaxed);
+        tracing::warn!(%error, "data is unavailable until it is read or fetched again");
     }
 
     /// Any error of `task` is fatal.

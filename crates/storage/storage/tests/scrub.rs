@@ -94,8 +94,10 @@ fn the_scrub_withdraws_an_older_checkpoint_and_reports_the_newest() {
     let path = node.build_path("checkpoints/000000000048.manifest");
     let flipped_byte = fs::read(&path).unwrap()[50] ^ 4;
     let write_flipped_byte = |file: fs::File| file.write_all_at(&[flipped_byte], 50);
-    wait_until("the older checkpoint is deleted", || !damage_without_parity(&path, write_flipped_byte));
-    assert!(ledger.list_checkpoints().len() == 1 && !ledger.is_state_damaged());
+    wait_until("the older checkpoint is withdrawn", || {
+        damage_without_parity(&path, write_flipped_byte) && ledger.list_checkpoints().len() == 1
+    });
+    assert!(path.exists() && !ledger.is_state_damaged());
     let path = node.build_path("checkpoints/000000000064.0.part");
     wait_until("the state is damaged", || {
         damage_without_parity(&path, |file| file.set_len(0)) && ledger.is_state_damaged()

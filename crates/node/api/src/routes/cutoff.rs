@@ -74,6 +74,25 @@ fn search_next_entry(
     Ok(next)
 }
 
+/// Searches `local`, so that a height within the local blocks does not depend on the archive store, and else `view`. A
+/// search is valid only if `require_history` succeeds both before and after it, because pruning continues meanwhile.
+fn search_local_first<L, T>(
+    local: &L,
+    view: &L,
+    require_history: impl Fn(&L) -> ApiResult<()>,
+    search: impl Fn(&L) -> ApiResult<T>,
+) -> ApiResult<T> {
+    if require_history(local).is_ok() {
+        let result = search(local);
+        if require_history(local).is_ok() {
+            return result;
+        }
+    }
+    require_history(view)?;
+    let value = search(view)?;
+    require_history(view).map(|()| value)
+}
+
 /// Fails unless the node stores every block above `height`.
 pub(super) fn require_history_after(ledger: &Ledger, height: Height) -> ApiResult<()> {
     let end = ledger.get_height() + 1;
@@ -139,15 +158,13 @@ pub async fn get_balance(
     caller.require_accounts(&ledger, &[id])?;
     let current = read_account(&context, &ledger, id, false).await?;
     let search = move |ledger: &Ledger| {
-        // A height within the local blocks must not depend on the archive store.
-        let local = ledger.get_local_ledger();
-        let ledger = if require_history_after(local, height).is_ok() { local } else { ledger };
-        // The search is valid only if every block above `height` is readable from its start to its end.
         let loss_count = ledger.count_lost_blocks();
-        require_history_after(ledger, height)?;
-        let read_entry = |number| ApiResult::Ok(ledger.read_statement(id, number, 1)?.entries.pop());
-        let next = search_next_entry(current.entry_count, height, read_entry)?;
-        require_history_after(ledger, height)?;
+        let search_entry = |ledger: &Ledger| {
+            let read_entry = |number| ApiResult::Ok(ledger.read_statement(id, number, 1)?.entries.pop());
+            search_next_entry(current.entry_count, height, read_entry)
+        };
+        let require_history = |ledger: &Ledger| require_history_after(ledger, height);
+        let next = search_local_first(ledger.get_local_ledger(), ledger, require_history, search_entry)?;
         if ledger.count_lost_blocks() != loss_count {
             return Err(ApiError::new(ErrorCode::Overloaded, "the node found a damaged block during the read; retry"));
         }
@@ -267,6 +284,19 @@ mod tests {
                 Ok(view) => assert_eq!(view.height, time_ms / 10),
                 Err(error) => assert!(time_ms < 800 && error.0.error.code == ErrorCode::HistoryUnavailable),
             }
+        }
+    }
+
+    #[test]
+    fn test_bug_3123_search_continues_in_the_archive_if_its_height_is_pruned() {
+        for pruning_step in 0..4 {
+            let step = Cell::new(0);
+            let has_history = |has_archive: &bool| step.replace(step.get() + 1) < pruning_step || *has_archive;
+            let require_history = |has_archive: &bool| {
+                has_history(has_archive).then_some(()).ok_or_else(|| build_history_error("block", 1))
+            };
+            let result = search_local_first(&false, &true, require_history, |has_archive| Ok(has_history(has_archive)));
+            assert_eq!(result.ok(), Some(true), "pruning at step {pruning_step}");
         }
     }
 

@@ -3,9 +3,10 @@
 //! A batch is written once and never moves. Memory holds the locations of unfinalized and recently finalized
 //! batches; older ones are found through their block's manifest.
 
+mod reread;
 pub mod segment;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -16,12 +17,12 @@ use parking_lot::{Condvar, Mutex};
 use qledger_types::{Batch, BatchHeader, ChainTip, Hash, Height, LaneTip};
 
 pub use self::segment::BatchLocation;
-use self::segment::{EncodedBatch, SegmentWriter, is_unfinalized};
+use self::segment::{EncodedBatch, RecoveredBatch, SegmentWriter, is_unfinalized};
 use crate::cache::ByteCache;
 use crate::codec::encode_transactions;
 use crate::error::Result;
 use crate::files::{evict_file, list_numbers, remove_file};
-use crate::monitor::{Monitor, StorageEvent, join_scoped};
+use crate::monitor::{Monitor, ReadOutcome, StorageEvent, join_scoped};
 use crate::settings::StorageSettings;
 
 /// Beyond this, `store_batch` waits for the disk.
@@ -48,6 +49,12 @@ struct Entry {
 
 struct Catalog {
     entries: HashMap<Hash, Entry>,
+    /// The entries whose last read failed. Storing such a batch writes a new copy.
+    unreadable: HashSet<Hash>,
+    /// The entries that the replica was told are missing, and that a later read has found.
+    restored: HashSet<Hash>,
+    /// The segments in which an unreadable sector may have hidden batches from the start, with the offsets of the others.
+    incomplete_segments: BTreeMap<u64, HashSet<u64>>,
     /// The number of unfinalized batches in each segment that has any.
     unfinalized_counts: BTreeMap<u64, u64>,
     cache: ByteCache<Hash, Arc<Batch>>,
@@ -64,7 +71,12 @@ struct Catalog {
 }
 
 impl Catalog {
+    fn has_readable_entry(&self, hash: &Hash) -> bool {
+        self.entries.contains_key(hash) && !self.unreadable.contains(hash)
+    }
+
     fn insert_entry(&mut self, hash: Hash, header: &BatchHeader, location: BatchLocation, retired: Option<Height>) {
+        self.remove_entry(&hash);
         if retired.is_none() {
             *self.unfinalized_counts.entry(location.segment).or_default() += 1;
         }
@@ -85,6 +97,8 @@ impl Catalog {
     fn remove_entry(&mut self, hash: &Hash) {
         self.retire_entry(hash, 0);
         self.entries.remove(hash);
+        self.unreadable.remove(hash);
+        self.restored.remove(hash);
     }
 }
 
@@ -125,7 +139,7 @@ impl BatchLog {
         let lane_tips = &tip.registry.progress.lane_tips;
         let get_damage_count = || monitor.counters.damage_count.load(Ordering::Relaxed);
         let initial_damage_count = get_damage_count();
-        let recovered: Vec<_> = std::thread::scope(|scope| {
+        let recovered: Vec<(Vec<_>, bool)> = std::thread::scope(|scope| {
             let recover_segment = |number: &u64| {
                 segment::recover_segment(&directory, *number, segments.last() == Some(number), lane_tips, &monitor)
             };
@@ -137,8 +151,14 @@ impl BatchLog {
         })?;
         let suspect_segments =
             if get_damage_count() > initial_damage_count { first_segment..next_segment } else { 0..0 };
+        let list_offsets =
+            |batches: &[RecoveredBatch]| batches.iter().map(|batch| batch.location.extent.offset).collect();
+        let incomplete = segments.iter().zip(&recovered).filter(|(_, (_, is_complete))| !is_complete);
         let mut catalog = Catalog {
             entries: HashMap::new(),
+            unreadable: HashSet::new(),
+            restored: HashSet::new(),
+            incomplete_segments: incomplete.map(|(segment, (batches, _))| (*segment, list_offsets(batches))).collect(),
             unfinalized_counts: BTreeMap::new(),
             cache: ByteCache::new(settings.batch_cache_bytes),
             unwritten: HashMap::new(),
@@ -150,13 +170,15 @@ impl BatchLog {
             first_unrecovered_segment: next_segment,
             is_stopped: false,
         };
-        for (header, location) in recovered.into_iter().flatten() {
+        for RecoveredBatch { header, location, is_unreadable } in recovered.into_iter().flat_map(|(batches, _)| batches)
+        {
             let hash = header.compute_hash();
-            if catalog.entries.contains_key(&hash) {
+            if catalog.has_readable_entry(&hash) {
                 continue;
             }
             let is_unfinalized = is_unfinalized(lane_tips, header.lane, header.sequence) && !is_obsolete(tip, &header);
             catalog.insert_entry(hash, &header, location, (!is_unfinalized).then_some(tip.height));
+            catalog.unreadable.extend(is_unreadable.then_some(hash));
         }
         let (sender, receiver) = crossbeam_channel::unbounded();
         let (segment_bytes, catalog) = (settings.batch_segment_bytes, Mutex::new(catalog));
@@ -172,10 +194,11 @@ impl BatchLog {
         })
     }
 
-    /// The batches beyond `lane_tips`, in storage order.
+    /// The readable batches beyond `lane_tips`, in storage order.
     pub fn list_unfinalized_headers(&self, lane_tips: &[LaneTip]) -> Vec<BatchHeader> {
         let catalog = self.catalog.lock();
-        let mut entries = Vec::from_iter(catalog.entries.values().filter(|entry| {
+        let readable = catalog.entries.iter().filter(|(hash, _)| !catalog.unreadable.contains(hash));
+        let mut entries = Vec::from_iter(readable.map(|(_, entry)| entry).filter(|entry| {
             entry.retired_height.is_none() && is_unfinalized(lane_tips, entry.header.lane, entry.header.sequence)
         }));
         entries.sort_unstable_by_key(|entry| entry.location);
@@ -210,7 +233,8 @@ impl BatchLog {
         let mut catalog = self.catalog.lock();
         self.space_available
             .wait_while(&mut catalog, |catalog| catalog.unwritten_bytes >= MAX_UNWRITTEN_BYTES && !catalog.is_stopped);
-        if catalog.is_stopped || catalog.entries.contains_key(&hash) {
+        if catalog.is_stopped || catalog.has_readable_entry(&hash) {
+            catalog.restored.remove(&hash);
             return;
         }
         if catalog.segment_end >= self.segment_bytes {
@@ -262,26 +286,44 @@ impl BatchLog {
         self.catalog.lock().entries.get(hash).map(|entry| (entry.location, entry.header.parent))
     }
 
+    /// Like [`Self::locate_batch`], unless the last read of the batch failed.
+    pub fn locate_readable_batch(&self, hash: &Hash) -> Option<(BatchLocation, Hash)> {
+        let catalog = self.catalog.lock();
+        let entry = catalog.entries.get(hash).filter(|_| !catalog.unreadable.contains(hash));
+        entry.map(|entry| (entry.location, entry.header.parent))
+    }
+
     /// Returns the batch's location, and the height since which it is finalized or superseded.
     pub fn find_entry(&self, hash: &Hash) -> Option<(BatchLocation, Option<Height>)> {
         self.catalog.lock().entries.get(hash).map(|entry| (entry.location, entry.retired_height))
     }
 
     /// A damaged batch is forgotten, so that it can be stored again.
-    pub fn read_batch(&self, location: BatchLocation, hash: &Hash) -> Result<Option<Arc<Batch>>> {
+    pub fn read_batch(&self, location: BatchLocation, hash: &Hash) -> Result<ReadOutcome<Arc<Batch>>> {
         {
             let mut catalog = self.catalog.lock();
             let batch = catalog.cache.get(hash).or_else(|| catalog.unwritten.get(&location).cloned());
             // After the last segment was deleted, another batch can have the location.
             if let Some(batch) = batch.filter(|batch| batch.compute_hash() == *hash) {
-                return Ok(Some(batch));
+                return Ok(ReadOutcome::Found(batch));
             }
         }
-        let batch = self.monitor.filter_damage(segment::read_batch(&self.directory, location, hash))?;
-        if batch.is_none() && self.locate_batch(hash).is_some_and(|(current, _)| current == location) {
-            self.drop_batches(&[*hash]);
+        let outcome = self.monitor.classify_read(segment::read_batch(&self.directory, location, hash).map(Arc::new))?;
+        let mut catalog = self.catalog.lock();
+        if catalog.entries.get(hash).is_some_and(|entry| entry.location == location) {
+            match &outcome {
+                ReadOutcome::Found(_) if catalog.unreadable.remove(hash) => _ = catalog.restored.insert(*hash),
+                ReadOutcome::Unreadable(error) if catalog.unreadable.insert(*hash) => {
+                    self.monitor.report_unreadable(error);
+                }
+                ReadOutcome::Absent => {
+                    catalog.remove_entry(hash);
+                    self.send_command(&mut catalog, Command::Delete(location));
+                }
+                _ => {}
+            }
         }
-        Ok(batch.map(Arc::new))
+        Ok(outcome)
     }
 
     /// Makes the next reads of `segment` reach the disk.

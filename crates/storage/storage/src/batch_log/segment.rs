@@ -13,7 +13,7 @@ use crate::codec::{self, BatchAddress, DecodeError, DecodeResult, GROUP_ROWS, Tr
 use crate::error::{Result, StorageError};
 use crate::files::build_numbered_path;
 use crate::log_file::{Extent, LogFile, append_record_header};
-use crate::monitor::Monitor;
+use crate::monitor::{Monitor, ReadOutcome};
 
 pub const EXTENSION: &str = "log";
 /// Follows the header in a record's key. Format version 1 had none, and its payload is the Borsh encoding of the batch.
@@ -176,7 +176,13 @@ pub fn delete_batch(directory: &Path, location: BatchLocation) -> Result<()> {
     file.map_or(Ok(()), |file| file.delete_record(location.extent))
 }
 
-/// Lists a segment's batches. The replica votes on the unfinalized ones without reading them, so their checksums
+pub struct RecoveredBatch {
+    pub header: BatchHeader,
+    pub location: BatchLocation,
+    pub is_unreadable: bool,
+}
+
+/// Lists a segment's batches, and returns whether no unreadable sector hides others. The replica votes on the unfinalized ones without reading them, so their checksums
 /// are verified here; nothing is decoded or hashed. A segment is synced before the next one is created, so only the
 /// last can have had a failed sync.
 pub fn recover_segment(
@@ -185,30 +191,49 @@ pub fn recover_segment(
     is_last: bool,
     lane_tips: &[LaneTip],
     monitor: &Monitor,
-) -> Result<Vec<(BatchHeader, BatchLocation)>> {
-    let Some(file) = LogFile::open(&build_path(directory, segment), true)? else { return Ok(Vec::new()) };
+) -> Result<(Vec<RecoveredBatch>, bool)> {
+    let Some(file) = LogFile::open(&build_path(directory, segment), true)? else { return Ok((Vec::new(), true)) };
     let mut batches = Vec::new();
     let (scan, is_tail_unreadable) = file.scan_readable::<RecordKey>(u64::MAX, monitor)?;
     if is_tail_unreadable {
         monitor.report_damaged_header(file.get_path(), scan.end);
     }
     if is_last {
-        // Nothing is appended to this segment again, so an unreadable tail can stay. Its batches are fetched again
-        // meanwhile, and after an outage of the volume the next start finds them.
+        // Nothing is appended to this segment again, so an unreadable tail can stay.
         file.recover_tail(0, if is_tail_unreadable { u64::MAX } else { scan.end })?;
     } else {
         file.sync_data()?;
     }
     for (RecordKey(header), extent) in scan.records {
-        if (is_last || is_unfinalized(lane_tips, header.lane, header.sequence))
-            && monitor.filter_damage(file.read_payload(extent))?.is_none()
-        {
-            file.delete_record(extent)?;
-        } else {
-            batches.push((header, BatchLocation { segment, extent }));
+        let mut is_unreadable = false;
+        if is_last || is_unfinalized(lane_tips, header.lane, header.sequence) {
+            match monitor.classify_read(file.read_payload(extent))? {
+                ReadOutcome::Found(_) => {}
+                ReadOutcome::Absent => {
+                    file.delete_record(extent)?;
+                    continue;
+                }
+                ReadOutcome::Unreadable(error) => {
+                    monitor.report_unreadable(&error);
+                    is_unreadable = true;
+                }
+            }
         }
+        batches.push(RecoveredBatch { header, location: BatchLocation { segment, extent }, is_unreadable });
     }
-    Ok(batches)
+    Ok((batches, scan.is_complete))
+}
+
+/// Like [`recover_segment`], but it reads no payload and writes nothing.
+pub fn scan_segment(
+    directory: &Path,
+    segment: u64,
+    monitor: &Monitor,
+) -> Result<(Vec<(BatchHeader, BatchLocation)>, bool)> {
+    let Some(file) = LogFile::open(&build_path(directory, segment), false)? else { return Ok((Vec::new(), true)) };
+    let (scan, _) = file.scan_readable::<RecordKey>(u64::MAX, monitor)?;
+    let batches = scan.records.into_iter().map(|(key, extent)| (key.0, BatchLocation { segment, extent }));
+    Ok((batches.collect(), scan.is_complete))
 }
 
 /// Writes batches at ascending locations.

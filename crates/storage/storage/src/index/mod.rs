@@ -29,12 +29,14 @@ use self::run::{Cursor, FILTER_EXTENSION, Run};
 use crate::block_log::BlockLog;
 use crate::error::{IoContext, Result, StorageError};
 use crate::files::{list_paths, remove_file};
-use crate::monitor::Monitor;
+use crate::monitor::{Monitor, ReadOutcome};
 
 /// The number of runs that a merge reads, and so the heights per run after the first merge, which runs between blocks.
 pub const MERGE_FACTOR: u64 = 16;
 /// The heights per run after each later merge. Each has its own thread.
 pub const LARGE_MERGE_SPANS: [u64; 3] = [256, 4096, 65_536];
+/// Lookups wait for the rebuild of a dropped run, so a short outage of the volume must not drop it.
+const MAX_FAILED_REREADS: u32 = 5;
 const SCRUB_STEP_PAGES: usize = 2048;
 /// How many queries ahead a search prefetches a run's payment filter.
 const PREFETCH_DISTANCE: usize = 32;
@@ -56,6 +58,8 @@ pub struct Index {
     monitor: Arc<Monitor>,
     /// Disjoint, by first height.
     runs: Mutex<BTreeMap<Height, Arc<Run>>>,
+    /// By the path of a run, the index of a page that failed a read, and the number of failed rereads.
+    unreadable_pages: Mutex<BTreeMap<PathBuf, (u64, u32)>>,
 }
 
 /// Parses `FIRST_HEIGHT-HEIGHTS-COUNT` followed by `suffix`.
@@ -103,7 +107,7 @@ impl Index {
                 runs.insert(run.heights.start, Arc::new(run));
             }
         }
-        Ok(Self { directory, monitor, runs: Mutex::new(runs) })
+        Ok(Self { directory, monitor, runs: Mutex::new(runs), unreadable_pages: Mutex::default() })
     }
 
     fn list_runs(&self) -> Vec<Arc<Run>> {
@@ -121,8 +125,10 @@ impl Index {
     }
 
     fn insert_run(&self, run: Run) -> Result<()> {
-        if self.monitor.filter_damage(run.load_filter(&self.monitor))?.is_some() {
-            self.replace_runs(run);
+        match self.monitor.classify_read(run.load_filter(&self.monitor))? {
+            ReadOutcome::Found(()) => self.replace_runs(run),
+            ReadOutcome::Absent => {}
+            ReadOutcome::Unreadable(error) => self.monitor.report_unreadable(&error),
         }
         Ok(())
     }
@@ -149,10 +155,41 @@ impl Index {
 
     /// Drops the run that `result` reports as damaged, and then returns `None`.
     fn drop_damaged_run<T>(&self, result: Result<T>) -> Result<Option<T>> {
-        if let Err(StorageError::Damaged { path, .. }) = &result {
-            self.remove_runs(|run| run.get_path() == path);
+        match &result {
+            Err(StorageError::Damaged { path, .. }) => self.remove_runs(|run| run.get_path() == path),
+            Err(StorageError::Unreadable { path, offset }) => {
+                self.unreadable_pages.lock().entry(path.clone()).or_insert((offset / page::PAGE_BYTES, 0));
+            }
+            _ => {}
         }
         self.monitor.filter_damage(result)
+    }
+
+    /// Reads each page again whose read has failed, and drops its run after [`MAX_FAILED_REREADS`]. Returns whether no
+    /// page is unreadable any more, and whether it has dropped a run.
+    pub fn reread_runs(&self) -> (bool, bool) {
+        let (pages, mut has_dropped_run) = (std::mem::take(&mut *self.unreadable_pages.lock()), false);
+        for (path, (page_index, failure_count)) in pages {
+            let run = self.list_runs().into_iter().find(|run| run.get_path() == path);
+            let Some(Err(error)) = run.map(|run| run.scrub_pages(page_index..page_index + 1)) else { continue };
+            if failure_count + 1 < MAX_FAILED_REREADS {
+                self.unreadable_pages.lock().insert(path, (page_index, failure_count + 1));
+            } else {
+                self.drop_run(&path, &error);
+                has_dropped_run = true;
+            }
+        }
+        (self.unreadable_pages.lock().is_empty(), has_dropped_run)
+    }
+
+    pub fn has_run(&self, path: &Path) -> bool {
+        self.runs.lock().values().any(|run| run.get_path() == path)
+    }
+
+    /// The blocks rebuild it.
+    pub fn drop_run(&self, path: &Path, error: &StorageError) {
+        self.remove_runs(|run| run.get_path() == path);
+        self.monitor.report_damage(error);
     }
 
     /// Merges every complete, aligned group of runs that spans `span` heights.

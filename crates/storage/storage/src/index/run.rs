@@ -21,7 +21,7 @@ use super::page::{MAX_PAGE_POSTINGS, PAGE_BYTES, Page};
 use super::payment_filter::{FilterWriter, PaymentFilter};
 use super::posting::{Posting, build_payments_range, get_filter_key};
 use crate::error::{IoContext, Result, StorageError};
-use crate::files::{allow_missing, read_replaceable_bytes, remove_file};
+use crate::files::{allow_missing, read_bytes, remove_file};
 use crate::monitor::Monitor;
 
 /// Runs of another version are deleted and rebuilt.
@@ -102,7 +102,7 @@ impl Run {
 
     fn read_page<T>(&self, file: &File, page_index: u64, decode_page: impl FnOnce(&Page) -> Option<T>) -> Result<T> {
         let offset = page_index * PAGE_BYTES;
-        let bytes = read_replaceable_bytes(file, &self.path, offset, PAGE_BYTES as usize)?;
+        let bytes = read_bytes(file, &self.path, offset, PAGE_BYTES as usize)?;
         (Page::ref_from_bytes(&bytes).ok())
             .filter(|page| page.checksum == page.compute_checksum(self.heights.start, page_index))
             .and_then(decode_page)

@@ -9,9 +9,11 @@ use rangemap::RangeSet;
 
 use super::{Ledger, Shared};
 use crate::batch_log::BatchLocation;
+use crate::block_log::RecordKind;
 use crate::codec::encode_outputs;
 use crate::error::{Result, StorageError};
 use crate::manifest::{Manifest, MissingBatches};
+use crate::monitor::ReadOutcome;
 
 impl Shared {
     /// Applies `update` to the block's manifest and stores any change. A block without a manifest gets one if earlier
@@ -28,13 +30,18 @@ impl Shared {
         parent_sequences: Option<&[u64]>,
         update: impl FnOnce(&mut Manifest),
     ) -> Result<Option<Manifest>> {
-        let _guard = self.manifest_lock.lock();
+        let mut pending_manifests = self.pending_manifests.lock();
         let Some(summary) = self.get_block_summary(height)? else { return Ok(None) };
         let stored = self.stores.blocks.read_manifest(height)?;
         let build_manifest = || Some(Manifest::from_parent_sequences(&summary.block.body, parent_sequences?));
-        let Some(mut manifest) = stored.clone().or_else(build_manifest) else { return Ok(None) };
+        let is_unreadable = self.stores.blocks.is_unreadable(height, RecordKind::Manifest);
+        let pending = pending_manifests.remove(&height).filter(|_| is_unreadable);
+        let Some(mut manifest) = pending.or_else(|| stored.clone()).or_else(build_manifest) else { return Ok(None) };
         update(&mut manifest);
-        if stored.as_ref() != Some(&manifest) {
+        if is_unreadable && !manifest.is_complete() {
+            // The stored manifest may locate the only copies.
+            pending_manifests.insert(height, manifest.clone());
+        } else if stored.as_ref() != Some(&manifest) {
             self.stores.monitor.escalate_write_error(self.append_manifest(height, None, &manifest))?;
         }
         Ok(Some(manifest))
@@ -42,27 +49,35 @@ impl Shared {
 
     /// Passes the intact ones of the `located` batches of block `height` to `visit_batch`, and returns whether all are
     /// intact. From then on the others are listed as missing, and so is the block if a receipt was derived from them.
+    /// The stored manifest forgets only damaged ones.
     pub(super) fn read_located_batches<'a>(
         &self,
         height: Height,
         located: impl IntoIterator<Item = &'a (Hash, BatchLocation)>,
         mut visit_batch: impl FnMut(Arc<Batch>),
     ) -> Result<bool> {
-        let mut damaged_hashes = Vec::new();
+        let (mut missing_hashes, mut read_error) = (Vec::new(), None);
         for (hash, location) in located {
             match self.batches.read_batch(*location, hash)? {
-                Some(batch) => visit_batch(batch),
-                None => damaged_hashes.push(hash),
+                ReadOutcome::Found(batch) => visit_batch(batch),
+                ReadOutcome::Absent => missing_hashes.push(hash),
+                ReadOutcome::Unreadable(error) => {
+                    missing_hashes.push(hash);
+                    read_error = Some(error);
+                }
             }
         }
-        if !damaged_hashes.is_empty() {
+        if !missing_hashes.is_empty() {
             // The block's record keeps the old locations. Decoding it first leaves the damage detectable after a crash.
             self.stores.blocks.read_block(height)?;
-            self.update_manifest(height, |manifest| {
-                damaged_hashes.iter().for_each(|hash| manifest.forget_batch(hash))
-            })?;
+            let forget_batches =
+                |manifest: &mut Manifest| missing_hashes.iter().for_each(|hash| manifest.forget_batch(hash));
+            match read_error {
+                Some(error) => self.list_unreadable_batches(height, &error, forget_batches)?,
+                None => _ = self.update_manifest(height, forget_batches)?,
+            }
         }
-        Ok(damaged_hashes.is_empty())
+        Ok(missing_hashes.is_empty())
     }
 
     /// Lists the damaged batches of block `height` as missing.
@@ -78,19 +93,24 @@ impl Ledger {
         self.shared.stores.blocks.get_coverage().loss_count
     }
 
-    /// The heights within retention, up to the head, whose blocks were skipped by a state sync or damaged. Ascending.
+    /// The heights within retention, up to the head, whose blocks were skipped by a state sync, or are damaged
+    /// or unreadable. Ascending.
     pub fn list_history_gaps(&self) -> Vec<RangeInclusive<Height>> {
         let retained = self.shared.get_retained_heights(self.get_height());
         let available = self.list_available_heights();
         // A view also covers the archived heights.
         let oldest = available.first().filter(|_| self.view.is_some());
         let first_height = oldest.map_or(retained.start, |oldest| oldest.start.min(retained.start));
-        available.gaps(&(first_height..retained.end)).map(|gap| gap.start..=gap.end - 1).collect()
+        self.subtract_unreadable(available)
+            .gaps(&(first_height..retained.end))
+            .map(|gap| gap.start..=gap.end - 1)
+            .collect()
     }
 
     /// The gaps that [`Self::insert_block`] can fill, ascending: those within retention, and below it those of the archive.
     pub fn list_insertable_gaps(&self) -> Vec<RangeInclusive<Height>> {
-        let (retained, mut known) = (self.shared.get_retained_heights(self.get_height()), self.list_stored_heights());
+        let retained = self.shared.get_retained_heights(self.get_height());
+        let mut known = self.subtract_unreadable(self.list_stored_heights());
         let mut first_height = retained.start;
         if let Some(archive) = self.shared.stores.archive.get() {
             let mut archived = archive.list_heights();
@@ -175,8 +195,7 @@ impl Ledger {
         let guard = self.shared.insertion_lock.lock();
         if !stores.blocks.has_block(height) {
             stores.monitor.escalate_write_error(stores.blocks.check_link(height - 1, &block.header))?;
-            let first_second = self.get_window().1.map_or(0, |window| window.get_first_second());
-            self.shared.open_orders.insert_block(height, outputs, first_second);
+            self.shared.insert_open_orders(height, outputs);
             let encoded_outputs = encode_outputs(&self.get_chain_id(), outputs, &[]);
             // Lookups stop while many stored blocks are unindexed. A damaged block may still have its run.
             if !stores.index.subtract_indexed(RangeSet::from_iter(std::iter::once(height..height + 1))).is_empty() {
@@ -243,7 +262,7 @@ impl Ledger {
     /// Attaches the batches that reached the batch log after their block, and lists the others. Returns `None` if the
     /// block is absent, or needs [`Self::insert_parent_sequences`]. Reads the disk.
     pub fn find_missing_batches(&self, height: Height) -> Result<Option<Vec<MissingBatches>>> {
-        let locate_batch = |hash: &Hash| self.shared.batches.locate_batch(hash);
+        let locate_batch = |hash: &Hash| self.shared.batches.locate_readable_batch(hash);
         let manifest = self.shared.update_manifest(height, |manifest| manifest.extend_chains(locate_batch))?;
         Ok(manifest.map(|manifest| manifest.list_missing(height).collect()))
     }
@@ -275,7 +294,7 @@ impl Ledger {
             if let Some(batch) = by_hash.get(hash) {
                 log.store_batch(Arc::clone(batch), Some(current_height));
             }
-            log.locate_batch(hash)
+            log.locate_readable_batch(hash)
         };
         self.shared.update_manifest(height, |manifest| manifest.extend_chains(store_batch)).map(drop)
     }
@@ -298,7 +317,9 @@ impl Ledger {
                     .insert(self.read_manifest(height)?.iter().flat_map(Manifest::list_located).copied().collect()),
             };
             let (located, mut found) = (locations.get(&hash).map(|location| (hash, *location)), None);
-            self.shared.read_located_batches(height, &located, |batch| found = Some(batch)).map(|_| found)
+            self.shared.read_located_batches(height, &located, |batch| found = Some(batch))?;
+            let may_be_unreadable = found.is_none() && (located.is_some() || locations.is_empty());
+            if may_be_unreadable { self.confirm_absence(height, RecordKind::Manifest) } else { Ok(found) }
         };
         std::iter::from_fn(move || {
             let result = read_batch(next_hash.take()?).transpose()?;
@@ -307,16 +328,16 @@ impl Ledger {
         })
     }
 
-    /// The block's batches in execution order, or `None` if any is missing. Reads the disk.
+    /// The block's batches in execution order, or `None` if any is missing. Fails if any is unreadable. Reads the disk.
     pub fn read_block_batches(&self, height: Height) -> Result<Option<Vec<Arc<Batch>>>> {
-        let Some(manifest) = self.read_manifest(height)?.filter(Manifest::is_complete) else {
-            return self.fall_back_to_archive(None, height, |block| {
+        let (manifest, mut batches) = (self.read_manifest(height)?.filter(Manifest::is_complete), Vec::new());
+        let Some(manifest) = manifest else {
+            return self.read_archived_or_confirm_absence(None, height, RecordKind::Manifest, |block| {
                 (block.batches.len() >= block.finalized.block.body.cut.len()).then_some(block.batches)
             });
         };
-        let mut batches = Vec::new();
         let is_intact =
             self.shared.read_located_batches(height, manifest.list_located(), |batch| batches.push(batch))?;
-        Ok(is_intact.then_some(batches))
+        if is_intact { Ok(Some(batches)) } else { self.confirm_absence(height, RecordKind::Manifest) }
     }
 }

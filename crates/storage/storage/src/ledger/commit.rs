@@ -260,8 +260,8 @@ impl Committer {
             Ok::<_, StorageError>(manifest)
         })?;
         applied?;
-        // Encoding the outputs drops a damaged batch from the log after the manifest has located it.
-        if manifest.list_located().any(|(hash, _)| shared.batches.locate_batch(hash).is_none()) {
+        // Encoding the outputs can find a damaged or unreadable batch after the manifest has located it.
+        if manifest.list_located().any(|(hash, _)| shared.batches.locate_readable_batch(hash).is_none()) {
             shared.verify_batches(height)?;
         }
         shared.batches.retire_batches(manifest.list_located().map(|(hash, _)| hash), &head.tip);

@@ -17,7 +17,8 @@ impl Stores {
     /// A restart may replay the blocks above this height. No replay crosses a gap, such as that of a state sync.
     pub(super) fn get_fallback_height(&self) -> Height {
         let replayed = 1..self.checkpoints.get_newest_height() + 1;
-        let last_missing_height = self.blocks.get_coverage().stored.gaps(&replayed).last().map_or(0, |gap| gap.end - 1);
+        let last_missing_height =
+            self.blocks.get_coverage().list_held_heights().gaps(&replayed).last().map_or(0, |gap| gap.end - 1);
         self.checkpoints.get_fallback_height().max(last_missing_height)
     }
 
@@ -90,7 +91,8 @@ impl Shared {
     /// Indexes the newest unindexed heights, a few at a time, so that a rebuild delays neither new blocks nor pruning.
     pub(super) fn index_newest_blocks(&self) -> Result<()> {
         let Stores { index, blocks, monitor, .. } = &self.stores;
-        let unindexed = index.subtract_indexed(self.list_readable_heights(self.get_height()));
+        let unindexed =
+            index.subtract_indexed(&self.list_readable_heights(self.get_height()) & &blocks.get_coverage().stored);
         let (mut indexed_count, mut unreadable_start) = (0, Height::MAX);
         let heights = unindexed.iter().rev().flat_map(|heights| heights.clone().rev());
         for height in heights.take_while(|_| !monitor.is_stopping()) {

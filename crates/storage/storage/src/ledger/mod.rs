@@ -13,6 +13,7 @@ mod payments;
 mod recovery;
 mod remote;
 mod required;
+mod reread;
 mod scrub;
 
 use std::collections::BTreeMap;
@@ -46,7 +47,7 @@ use self::required::RequiredHistory;
 pub use self::required::{RECENT_HISTORY_MS, list_new_offences};
 use crate::ancestor_file::AncestorFile;
 use crate::batch_log::BatchLog;
-use crate::block_log::{BlockLog, clamp_indexes};
+use crate::block_log::{BlockLog, RecordKind, clamp_indexes};
 use crate::block_record::BlockSummary;
 use crate::block_times::{HeightSearch, Window};
 use crate::cache::ByteCache;
@@ -55,6 +56,7 @@ use crate::directory::DataDirectory;
 use crate::error::Result;
 use crate::index::posting::Posting;
 use crate::index::{Index, OpenOrders, count_heights};
+use crate::manifest::Manifest;
 use crate::member_outputs::MemberOutputs;
 use crate::membership_log::{MembershipLog, RecordedEvidence};
 use crate::monitor::{Monitor, StorageEvent};
@@ -161,8 +163,9 @@ struct Shared {
     retention_floor: AtomicU64,
     /// By the key's first posting.
     key_scans: Mutex<ByteCache<Posting, KeyScan>>,
-    /// Held across each read-modify-write of a manifest.
-    manifest_lock: Mutex<()>,
+    /// The incomplete replacements of manifests that are listed as unreadable. Locked across each read-modify-write of
+    /// any manifest.
+    pending_manifests: Mutex<BTreeMap<Height, Manifest>>,
     /// Backfill and the archive's uploader both insert blocks. Pruning holds it too.
     insertion_lock: Mutex<()>,
     /// By the last height of a gap, what its archived child commits to.
@@ -185,9 +188,10 @@ impl Shared {
         self.retention_floor.load(Ordering::Relaxed).min(last_height + 1)..last_height + 1
     }
 
-    /// The heights up to `last_height` whose block can be read.
+    /// The heights up to `last_height` whose block is on the disk. A read of one that is listed as unreadable fails, so
+    /// that no caller takes it for a gap.
     fn list_readable_heights(&self, last_height: Height) -> RangeSet<Height> {
-        let mut heights = self.stores.blocks.get_coverage().stored;
+        let mut heights = self.stores.blocks.get_coverage().list_held_heights();
         heights.remove(last_height + 1..Height::MAX);
         heights
     }
@@ -228,6 +232,7 @@ impl Shared {
 pub struct Ledger {
     shared: Arc<Shared>,
     tasks: Sender<Task>,
+    /// One message stops the scrub, and one the thread that reads unreadable data again.
     scrub_stop: Sender<()>,
     /// The commit thread first.
     threads: Mutex<Vec<JoinHandle<()>>>,
@@ -253,7 +258,7 @@ impl Ledger {
         handles.next().map(JoinHandle::join);
         self.shared.stores.monitor.stop_writes();
         self.shared.batches.stop_writer();
-        _ = self.scrub_stop.try_send(());
+        (0..2).for_each(|_| _ = self.scrub_stop.try_send(()));
         self.shared.trigger_maintenance();
         handles.for_each(|handle| _ = handle.join());
     }
@@ -312,10 +317,11 @@ impl Ledger {
         self.shared.batches.request_sync(ordinal);
     }
 
-    /// Finds unfinalized batches and those of the last 64 heights. May read the disk.
+    /// Finds unfinalized batches and those of the last 64 heights. An unreadable one is `None` too, so that the replica
+    /// fetches it again. May read the disk.
     pub fn load_batch(&self, hash: &Hash) -> Result<Option<Arc<Batch>>> {
         let Some((location, retired_height)) = self.shared.batches.find_entry(hash) else { return Ok(None) };
-        let batch = self.shared.batches.read_batch(location, hash)?;
+        let batch = self.shared.batches.read_batch(location, hash)?.into_found();
         if let Some(height) = retired_height.filter(|_| batch.is_none()) {
             self.shared.verify_batches(height)?;
         }
@@ -349,7 +355,8 @@ impl Ledger {
     /// The Borsh encoding of [`Self::get_block`], without decoding it.
     pub fn read_encoded_block(&self, height: Height) -> Result<Option<Vec<u8>>> {
         let encode_cached = |cached: Arc<CachedBlock>| qledger_types::encode(&cached.finalized);
-        self.shared.read_height(height, encode_cached, |blocks| blocks.read_encoded_block(height))
+        let local = self.shared.read_height(height, encode_cached, |blocks| blocks.read_encoded_block(height))?;
+        if local.is_some() { Ok(local) } else { self.confirm_absence(height, RecordKind::Block) }
     }
 
     /// `indexes` is clamped to the block's receipt count. May read the disk, but only the pages of those receipts.
@@ -457,7 +464,7 @@ impl Ledger {
 
     pub fn get_statistics(&self) -> StorageStatistics {
         let stores = &self.shared.stores;
-        let readable_heights = self.shared.list_readable_heights(self.get_height());
+        let readable_heights = self.subtract_unreadable(self.list_stored_heights());
         StorageStatistics {
             oldest_height: self.get_oldest_height(),
             checkpoint_height: stores.checkpoints.get_newest_height(),

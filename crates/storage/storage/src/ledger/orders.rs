@@ -150,6 +150,7 @@ impl Ledger {
             (&mut missing[..], if is_complete { OrderOutcome::Unknown } else { OrderOutcome::Unsearched });
         while let Some((first_key, ..)) = remaining.first() {
             let heights = self.find_threshold(Threshold::Seals(*first_key), last_height, deadline)?;
+            self.check_readable(heights.clone())?;
             let block = if heights.end <= last_height { self.load_cached_block(heights.end, true)? } else { None };
             let seal = block.as_ref().and_then(|block| block.finalized.outputs.get_seal());
             let count = remaining.partition_point(|(key, ..)| seal.is_none_or(|seal| *key < seal.end));
@@ -182,7 +183,7 @@ impl Ledger {
         self.shared.stores.height_search.find_threshold(
             threshold,
             last_height,
-            self.list_available_heights(),
+            self.subtract_unreadable(self.list_available_heights()),
             read_times,
         )
     }

@@ -18,7 +18,7 @@ use super::payment_keys::SCAN_CACHE_BYTES;
 use super::{Ledger, LedgerOptions, Shared, Snapshot, Stores};
 use crate::ancestor_file::AncestorFile;
 use crate::batch_log::BatchLog;
-use crate::block_log::BlockLog;
+use crate::block_log::{BlockLog, RecordKind};
 use crate::block_times::{BlockTimes, Threshold, Window};
 use crate::cache::ByteCache;
 use crate::checkpoints::{CheckpointStore, Head, MAX_IDLE_INTERVALS};
@@ -246,7 +246,7 @@ impl Stores {
         Ok(Recovered { head, state, checkpointer, open_orders })
     }
 
-    /// Ends before the first block that is absent or damaged.
+    /// Ends before the first block that is absent, damaged or unreadable.
     fn read_blocks_from(&self, first_height: Height) -> impl Iterator<Item = Result<FinalizedBlock>> {
         let read_blocks = |start: Height| -> Vec<_> {
             let heights = (start..).take(REPLAY_QUEUE_LENGTH).take_while(|height| self.blocks.has_block(*height));
@@ -273,7 +273,7 @@ impl Stores {
         };
         self.record_operations(finalized, &head)?;
         self.ancestors.append_tip(&head.tip)?;
-        if self.blocks.read_manifest(height)?.is_none() {
+        if self.blocks.read_manifest(height)?.is_none() && !self.blocks.is_unreadable(height, RecordKind::Manifest) {
             self.blocks.append_records(
                 height,
                 None,
@@ -310,8 +310,14 @@ impl Stores {
                     tables.insert_order(second, hash_prefix, position);
                     ControlFlow::Continue(())
                 });
-            if search?.is_some() {
-                return Ok(());
+            match search {
+                Ok(Some(())) => return Ok(()),
+                Ok(None) => {}
+                // A start cannot wait for a bad sector.
+                Err(ref error @ StorageError::Unreadable { ref path, .. }) if self.index.has_run(path) => {
+                    self.index.drop_run(path, error);
+                }
+                Err(error) => return Err(error),
             }
         }
     }
@@ -378,10 +384,12 @@ impl Ledger {
     }
 
     /// Whether opening the ledger again would advance it: the gap that ended its replay is filled, and the next block is
-    /// intact. May read the disk.
+    /// intact, or a batch that the replica lacks is readable again. May read the disk.
     pub fn can_resume_replay(&self) -> Result<bool> {
-        let height = self.get_height() + 1;
-        Ok(self.shared.initial_heights.contains(&height) && self.shared.stores.blocks.read_block(height)?.is_some())
+        let (tip, Shared { stores, batches, initial_heights, .. }) = (&self.get_head().tip, &*self.shared);
+        let height = tip.height + 1;
+        Ok(batches.has_restored_batch(&tip.registry.progress.lane_tips)
+            || initial_heights.contains(&height) && stores.blocks.read_block(height)?.is_some())
     }
 
     /// The header of a stored block, also above the head. Reads the disk.
@@ -400,14 +408,15 @@ impl Ledger {
         let (maintenance_trigger, maintenance_triggers) = crossbeam_channel::bounded(1);
         let (merge_senders, merge_receivers): (_, Vec<_>) =
             LARGE_MERGE_SPANS.iter().map(|_| crossbeam_channel::bounded(1)).unzip();
-        let (scrub_stop, scrub_stop_requests) = crossbeam_channel::bounded(1);
+        let (scrub_stop, scrub_stop_requests) = crossbeam_channel::bounded(2);
+        let (initial_tip, reread_stop_requests) = (Arc::clone(tip), scrub_stop_requests.clone());
         let (tasks, queued_tasks) = crossbeam_channel::bounded(MAX_QUEUED_COMMITS);
         let shared = Arc::new(Shared {
             batches: BatchLog::open(directory, first_segment, tip, &options.settings, Arc::clone(&monitor))?,
             cache: Mutex::new(ByteCache::new(options.settings.block_cache_bytes)),
             height: watch::Sender::new(tip.height),
             retention_floor: stores.compute_retention_floor(tip.height).into(),
-            initial_heights: stores.blocks.get_coverage().stored,
+            initial_heights: stores.blocks.get_coverage().list_held_heights(),
             head: Mutex::new(head),
             window: Mutex::new(read_window(&state.get_summary())),
             state,
@@ -415,7 +424,7 @@ impl Ledger {
             has_ancestor_damage: false.into(),
             head_changed: Condvar::new(),
             key_scans: Mutex::new(ByteCache::new(SCAN_CACHE_BYTES)),
-            manifest_lock: Mutex::new(()),
+            pending_manifests: Mutex::default(),
             insertion_lock: Mutex::new(()),
             archived_values: Mutex::default(),
             parent_searches: Mutex::default(),
@@ -440,6 +449,7 @@ impl Ledger {
             spawn_thread("ledger-merge", Box::new(move |shared| shared.run_large_merges(span, triggers)))?;
         }
         spawn_thread("ledger-scrub", Box::new(|shared| shared.run_scrub(scrub_stop_requests)))?;
+        spawn_thread("ledger-reread", Box::new(move |shared| shared.run_rereads(&initial_tip, reread_stop_requests)))?;
         Ok(Arc::new(ledger))
     }
 }

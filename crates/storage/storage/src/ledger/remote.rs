@@ -12,7 +12,7 @@ use rangemap::RangeSet;
 
 use super::payment_keys::FirstReceipts;
 use super::{Ledger, LocatedReceipt, Stores, count_output_bytes};
-use crate::block_log::compute_segment_start;
+use crate::block_log::{RecordKind, compute_segment_start};
 use crate::error::{Result, StorageError};
 use crate::index::IndexExport;
 use crate::index::posting::{Position, Posting, build_statement_range};
@@ -127,7 +127,8 @@ impl Stores {
     /// The first height to keep: pruning stops at a stored block that is not released, and at the older checkpoint.
     pub(super) fn compute_archive_floor(&self) -> Height {
         let Some(archive) = self.archive.get() else { return 1 };
-        let (released, mut unreleased) = (archive.list_released_heights(), self.blocks.get_coverage().stored);
+        let (released, mut unreleased) =
+            (archive.list_released_heights(), self.blocks.get_coverage().list_held_heights());
         released.iter().for_each(|heights| unreleased.remove(heights.clone()));
         let end = released.last().map_or(1, |heights| heights.end).min(self.get_fallback_height() + 1);
         compute_segment_start(unreleased.first().map_or(end, |heights| heights.start.min(end)))
@@ -205,19 +206,30 @@ impl Ledger {
         &stored | &archived
     }
 
-    /// Returns `local`, or else applies `read` to the archived block of `height`.
+    /// Returns `local`, or else applies `read` to the archived block of `height`. Fails if only an unreadable copy exists.
     pub(super) fn fall_back_to_archive<T>(
         &self,
         local: Option<T>,
         height: Height,
         read: impl FnOnce(ArchivedBlock) -> Option<T>,
     ) -> Result<Option<T>> {
-        match self.get_archive() {
+        self.read_archived_or_confirm_absence(local, height, RecordKind::Block, read)
+    }
+
+    pub(super) fn read_archived_or_confirm_absence<T>(
+        &self,
+        local: Option<T>,
+        height: Height,
+        kind: RecordKind,
+        read: impl FnOnce(ArchivedBlock) -> Option<T>,
+    ) -> Result<Option<T>> {
+        let found = match self.get_archive() {
             Some(archive) if local.is_none() && height <= self.get_height() => {
-                Ok(archive.read_block(height)?.and_then(read))
+                archive.read_block(height)?.and_then(read)
             }
-            _ => Ok(local),
-        }
+            _ => local,
+        };
+        found.map_or_else(|| self.confirm_absence(height, kind), |value| Ok(Some(value)))
     }
 
     /// The pruned receipt in `heights` with this `id`, whose key is that of `postings`.

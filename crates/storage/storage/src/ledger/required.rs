@@ -146,7 +146,7 @@ impl Ledger {
 
     pub fn is_height_unavailable(&self, height: Height) -> bool {
         // The archive's uploader may have inserted it since.
-        !self.shared.stores.blocks.has_block(height)
+        !self.shared.stores.blocks.get_coverage().list_held_heights().contains(&height)
             && self.shared.required.unavailable_heights.lock().contains(&height)
     }
 

@@ -1,5 +1,5 @@
-//! The background scrub. It reads everything through the ordinary read paths, which drop damaged data and thereby
-//! schedule its repair.
+//! The background scrub. It reads everything through the ordinary read paths, which drop damaged data or list it as
+//! unreadable, and thereby schedule its repair.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::iter;
@@ -158,9 +158,10 @@ impl Shared {
         let metadata = if with_metadata { checkpoint.verify_metadata() } else { Ok(()) };
         let chunk = metadata.and_then(|()| checkpoint.read_chunk(index));
         let chunk = stores.monitor.filter_damage(chunk.map_err(Into::into))?.flatten();
-        // The newest one is under the state, so only reopening the ledger can replace it.
+        // The newest one is under the state, so only reopening the ledger can replace it. An older one keeps its files
+        // until it is replaced, because a mapping cannot tell a failed read from damage.
         if checkpoint.is_damaged() && checkpoint.get_height() < stores.checkpoints.get_newest_height() {
-            stores.checkpoints.remove_files(checkpoint.get_height())?;
+            stores.checkpoints.stop_serving(checkpoint.get_height());
         }
         Ok(chunk.map(|chunk| chunk.len() as u64))
     }

@@ -40,17 +40,6 @@ fn build_pending_batch(chain: &Chain) -> Arc<Batch> {
     build_batch(1, chain.tip.registry.progress.lane_tips[1], 2)
 }
 
-fn copy_directory(source: &Path, destination: &Path) {
-    fs::create_dir_all(destination).unwrap();
-    for entry in fs::read_dir(source).unwrap().map(Result::unwrap) {
-        if entry.path().is_dir() {
-            copy_directory(&entry.path(), &destination.join(entry.file_name()));
-        } else {
-            fs::copy(entry.path(), destination.join(entry.file_name())).unwrap();
-        }
-    }
-}
-
 fn write_fixture(chain: &Chain, destination: &Path) {
     let mut node = Node::new();
     node.settings.checkpoint_interval = 1;

@@ -6,12 +6,15 @@
 //!
 //! Linux marks the pages of a failed sync as clean, so a later sync does not store them unless they are written again.
 //! `pwrite64` is defined here to track that, and `pread64` to simulate a bad sector, which a write replaces.
+//! `pread64` and `read` also simulate an outage, which changes no byte.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::{OsString, c_int, c_void};
 use std::fs::{self, File};
+use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
@@ -27,6 +30,7 @@ static UNWRITTEN_PAGES: Mutex<BTreeMap<Inode, BTreeSet<usize>>> = Mutex::new(BTr
 /// By file, an offset at which every read fails.
 static BAD_OFFSETS: Mutex<BTreeMap<Inode, i64>> = Mutex::new(BTreeMap::new());
 static DISKS: Mutex<Vec<Weak<Disk>>> = Mutex::new(Vec::new());
+static OUTAGES: Mutex<Vec<Weak<Outage>>> = Mutex::new(Vec::new());
 
 #[derive(Clone, Copy)]
 struct Entry {
@@ -168,6 +172,36 @@ impl Disk {
     }
 }
 
+/// Fails some reads of the files below `root` with `EIO`, until it is dropped.
+pub struct Outage {
+    root: PathBuf,
+    failing_read_indexes: Range<usize>,
+    read_count: AtomicUsize,
+}
+
+impl Outage {
+    pub fn new(root: &Path, failing_read_indexes: Range<usize>) -> Arc<Self> {
+        let outage = Arc::new(Self { root: root.canonicalize().unwrap(), failing_read_indexes, read_count: 0.into() });
+        let mut outages = OUTAGES.lock();
+        outages.retain(|other| other.strong_count() > 0);
+        outages.push(Arc::downgrade(&outage));
+        outage
+    }
+
+    pub fn get_read_count(&self) -> usize {
+        self.read_count.load(Ordering::Relaxed)
+    }
+}
+
+fn is_read_failing(descriptor: c_int) -> bool {
+    let Ok(path) = fs::read_link(format!("/proc/self/fd/{descriptor}")) else { return false };
+    // Locked to the end, so that no upgraded reference prolongs a dropped outage.
+    let outages = OUTAGES.lock();
+    let outage = outages.iter().filter_map(Weak::upgrade).find(|outage| path.starts_with(&outage.root));
+    outage
+        .is_some_and(|outage| outage.failing_read_indexes.contains(&outage.read_count.fetch_add(1, Ordering::Relaxed)))
+}
+
 fn get_inode(descriptor: c_int) -> Inode {
     fs::metadata(format!("/proc/self/fd/{descriptor}")).unwrap().ino()
 }
@@ -194,11 +228,21 @@ unsafe extern "C" fn pwrite64(descriptor: c_int, buffer: *const c_void, length: 
 #[unsafe(no_mangle)]
 unsafe extern "C" fn pread64(descriptor: c_int, buffer: *mut c_void, length: usize, offset: i64) -> isize {
     if BAD_OFFSETS.lock().get(&get_inode(descriptor)).is_some_and(|bad| (offset..offset + length as i64).contains(bad))
+        || is_read_failing(descriptor)
     {
         return return_io_error() as isize;
     }
     // SAFETY: the caller's arguments are passed on unchanged.
     unsafe { libc::syscall(libc::SYS_pread64, descriptor, buffer, length, offset) as isize }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn read(descriptor: c_int, buffer: *mut c_void, length: usize) -> isize {
+    if is_read_failing(descriptor) {
+        return return_io_error() as isize;
+    }
+    // SAFETY: the caller's arguments are passed on unchanged.
+    unsafe { libc::syscall(libc::SYS_read, descriptor, buffer, length) as isize }
 }
 
 #[unsafe(no_mangle)]

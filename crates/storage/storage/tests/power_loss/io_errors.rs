@@ -3,9 +3,9 @@
 use std::fs;
 
 use qledger_state::{Checkpoint, PartialCheckpoint};
-use qledger_storage::Ledger;
+use qledger_storage::{Ledger, StorageError};
 
-use crate::support::build_lane;
+use crate::support::{build_lane, get_lane_tip, wait_until};
 use crate::{EVIDENCE_HEIGHTS, Report, Scenario, build_chain};
 
 #[test]
@@ -74,8 +74,64 @@ fn a_block_on_a_bad_sector_is_listed_as_missing() {
     let path = scenario.node.build_path("blocks/000000000001.open");
     let offset = memchr::memmem::find(&fs::read(&path).unwrap(), chain.get_receipts(2)[100].id.get_hash()).unwrap();
     scenario.disk.fail_reads(&path, offset);
-    assert_eq!(ledger.get_block(2), Ok(None));
+    assert_eq!(ledger.get_block(2), Err(StorageError::BlockUnavailable { height: 2 }));
     assert_eq!(ledger.list_history_gaps(), [2..=2]);
+    assert_eq!(ledger.list_required_gaps(true).unwrap(), [2..=2]);
+    ledger.insert_block(&chain.get_block(2).finalized).unwrap();
+    assert_eq!(ledger.list_history_gaps(), []);
+    drop(ledger);
+    assert_eq!(scenario.node.open_ledger(&chain).get_block(2), Ok(Some(chain.get_block(2).finalized.clone())));
+}
+
+#[test]
+fn test_bug_3045_batch_on_a_bad_sector_is_replaced_with_its_block() {
+    let chain = build_chain(4);
+    let (scenario, block) = (Scenario::new(&chain, None), chain.get_block(3));
+    let ledger = scenario.node.open_ledger(&chain);
+    scenario.node.commit_blocks(&ledger, &chain, 1..=4);
+    let (batch, paths) = (block.batches.last().unwrap(), scenario.node.list_files("batches"));
+    let find_batch =
+        |path| Some((path, memchr::memmem::find(&fs::read(path).unwrap(), &batch.get_header().signature.0)?));
+    let (path, offset) = paths.iter().find_map(find_batch).unwrap();
+    scenario.disk.fail_reads(path, offset);
+    assert_eq!(ledger.read_block_batches(3), Err(StorageError::BlockUnavailable { height: 3 }));
+    assert_eq!(ledger.list_required_gaps(true).unwrap(), [3..=3]);
+    ledger.insert_block(&block.finalized).unwrap();
+    assert_eq!(ledger.list_missing_batches(9).unwrap()[0].tip, get_lane_tip(batch));
+    ledger.insert_batches(3, &block.batches).unwrap();
+    assert!(ledger.list_incomplete_heights().is_empty());
+    drop(ledger);
+    let ledger = scenario.node.open_ledger(&chain);
+    assert_eq!(ledger.get_block(3), Ok(Some(block.finalized.clone())));
+    assert_eq!(ledger.read_block_batches(3), Ok(Some(block.batches.clone())));
+}
+
+#[test]
+fn test_bug_3045_unfinalized_batch_on_a_bad_sector_is_stored_again() {
+    let (chain, batches) = (build_chain(0), build_lane(1));
+    let scenario = Scenario::new(&chain, None);
+    scenario.node.open_ledger(&chain).store_batch(batches[0].clone());
+    let path = scenario.node.build_path("batches/000000000000.log");
+    scenario.disk.fail_reads(&path, path.metadata().unwrap().len() as usize - 1);
+    let ledger = scenario.node.open_ledger(&chain);
+    assert_eq!(ledger.list_unfinalized_batches().unwrap(), []);
+    ledger.store_batch(batches[0].clone());
+    drop(ledger);
+    assert_eq!(scenario.node.open_ledger(&chain).load_batch(&batches[0].compute_hash()), Ok(Some(batches[0].clone())));
+}
+
+#[test]
+fn test_bug_3045_index_run_on_a_bad_sector_is_rebuilt() {
+    let chain = build_chain(16);
+    let scenario = Scenario::new(&chain, None);
+    let ledger = scenario.node.open_ledger(&chain);
+    scenario.node.commit_blocks(&ledger, &chain, 1..=16);
+    scenario.node.wait_for_runs(&[16]);
+    scenario.disk.fail_reads(&scenario.node.list_files("index")[0], 0);
+    wait_until("the run is dropped", || {
+        ledger.read_statement(0, 1, 1).is_ok_and(|page| page.entries.len() == 1)
+            && ledger.get_statistics().damaged_record_count > 0
+    });
 }
 
 #[test]
@@ -85,7 +141,8 @@ fn test_bug_318_bad_sector_under_record_headers_costs_only_those_blocks() {
     scenario.node.commit_through_checkpoint(&scenario.node.open_ledger(&chain), &chain, 64);
     scenario.disk.fail_reads(&scenario.node.build_path("blocks/000000000001.log"), 10);
     let ledger = scenario.node.open_ledger(&chain);
-    let readable_count = (1..=64).filter(|height| ledger.get_block(*height).unwrap().is_some()).count();
+    let readable_count = (1..=64).filter(|height| matches!(ledger.get_block(*height), Ok(Some(_)))).count();
+    assert_eq!(ledger.get_statistics().missing_block_count, 64 - readable_count as u64);
     assert!((48..64).contains(&readable_count), "{readable_count}");
 }
 
@@ -96,6 +153,7 @@ fn test_bug_319_bad_sector_in_the_last_batch_segment_does_not_prevent_a_start() 
     scenario.node.commit_blocks(&scenario.node.open_ledger(&chain), &chain, 1..=15);
     scenario.disk.fail_reads(&scenario.node.build_path("batches/000000000000.log"), 1500);
     let ledger = scenario.node.open_ledger(&chain);
-    assert_eq!(ledger.read_block_batches(1), Ok(None));
+    assert_eq!(ledger.read_block_batches(1), Err(StorageError::BlockUnavailable { height: 1 }));
+    assert!(ledger.list_incomplete_heights().contains(&1));
     assert_eq!(ledger.read_block_batches(13).unwrap().as_ref(), Some(&chain.get_block(13).batches));
 }

@@ -4,6 +4,7 @@
 mod disk;
 mod io_errors;
 mod parity;
+mod read_outage;
 #[path = "../support/mod.rs"]
 mod support;
 
