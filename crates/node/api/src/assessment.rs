@@ -15,6 +15,9 @@ const HALT_INTERVAL_COUNT: u64 = 5;
 pub const STALL_AGE_MS: u64 = 5000;
 pub const FORK_MESSAGE: &str = "the node has stopped, because it holds two conflicting certificates";
 
+pub const BACKFILL_MESSAGE: &str = "the node is still fetching blocks or transactions that it must keep. Replace no \
+                                    other node's disk until it has them";
+
 pub struct Assessment {
     pub state: NodeState,
     /// The node reaches too few validators to tell a halt from its own disconnection.

@@ -73,6 +73,10 @@ pub trait NodeHandle: Send + Sync + 'static {
     fn has_unread_store(&self) -> bool {
         false
     }
+    /// Whether the node has caught up, but lacks blocks or batches that it must hold and that a peer may supply (Y15).
+    fn is_fetching_history(&self) -> bool {
+        false
+    }
     /// Whether uploads to the archive store have kept failing for minutes.
     fn is_archive_failing(&self) -> bool {
         false

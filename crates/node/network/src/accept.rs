@@ -127,6 +127,14 @@ async fn accept_connection(
             context.spawn_task(serve_requests(context.clone(), connection, permit));
             Ok(())
         }
+        Purpose::Reverse => {
+            let session = shared.peers.read().get_open_session(&peer).cloned();
+            let sender = session
+                .filter(|session| session.version == version && session.hello.incarnation == hello.incarnation)
+                .and_then(|session| session.reverse_queue.pop_sender());
+            let sender = send_reply(context, &mut connection, sender.ok_or(Refusal::UnknownSession)).await?;
+            sender.send(connection.stream).map_err(|_| ConnectionError::RefusedLocally(Refusal::UnknownSession))
+        }
     }
 }
 

@@ -26,7 +26,7 @@ const BACKOFF_PER_MISSING_VALIDATOR: Duration = Duration::from_millis(10);
 /// A shorter session counts as a failure, so a peer that closes each session cannot cause a busy loop.
 const MIN_STABLE_SESSION: Duration = Duration::from_secs(1);
 /// How long one address of a peer is tried before the next one is tried too.
-const FALLBACK_DELAY_MS: u64 = 1000;
+pub(crate) const FALLBACK_DELAY_MS: u64 = 1000;
 
 #[derive(Clone, PartialEq, Eq, Hash)]
 struct Target {

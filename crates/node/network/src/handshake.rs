@@ -47,7 +47,6 @@ pub(crate) async fn write_hello(
         chain_id: shared.config.chain_id,
         incarnation: identity.incarnation,
         assignment: identity.assignment,
-        listen_port: shared.local_address.port(),
         timeout_ms: if purpose == Ok(Purpose::Control) { limits.silence_timeout_ms } else { limits.stall_timeout_ms },
         is_dialer_known,
         purpose,

@@ -17,6 +17,7 @@ mod queue;
 mod rate_limit;
 mod request;
 mod resolver;
+mod reverse;
 mod semaphore_map;
 mod serve;
 mod session;

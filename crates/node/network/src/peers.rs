@@ -160,14 +160,12 @@ impl PeerTable {
 
     /// The addresses for a request connection, the likeliest first (N25).
     pub(crate) fn list_addresses(&self, key: &PublicKey) -> Vec<String> {
-        let session = self.get_open_session(key);
-        if let Some(session) = session.filter(|session| session.is_dialer) {
+        if let Some(session) = self.get_open_session(key).filter(|session| session.is_dialer) {
             return vec![session.remote_address.to_string()];
         }
         let answered = self.seed_keys.iter().chain(&self.unexpected_keys).filter(|(_, other)| *other == key);
         let configured = self.validators.get(key).into_iter().chain(answered.map(|(address, _)| address));
-        let announced = session.map(|session| session.get_listen_address().to_string());
-        let mut addresses: Vec<_> = configured.cloned().chain(announced).collect();
+        let mut addresses: Vec<_> = configured.cloned().collect();
         addresses.dedup();
         addresses
     }

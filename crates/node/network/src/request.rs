@@ -1,6 +1,7 @@
 //! The client side of requests. Connections are kept briefly, so that a run of requests pays for one handshake.
 
 use std::collections::HashMap;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -10,9 +11,11 @@ use qledger_types::{PublicKey, encode};
 use tokio::sync::Semaphore;
 
 use crate::RequestError;
-use crate::dial::open_connection;
+use crate::dial::{FALLBACK_DELAY_MS, open_connection};
 use crate::error::{ConnectionError, run_with_timeout};
 use crate::network::{Shared, increase_counter};
+use crate::reverse::request_reverse_connection;
+use crate::session::Session;
 use crate::tls::Stream;
 use crate::wire::{self, MAX_REQUEST_BYTES, Purpose, Refusal, ResponseHeader};
 
@@ -60,8 +63,11 @@ pub(crate) async fn send_request(
         ConnectionError::Timeout { timeout, .. } => RequestError::Timeout { timeout },
         error => RequestError::Connection(error.to_string()),
     };
-    let addresses = shared.peers.read().list_addresses(peer);
-    if addresses.is_empty() {
+    let (addresses, inbound_session) = {
+        let peers = shared.peers.read();
+        (peers.list_addresses(peer), peers.get_open_session(peer).filter(|session| !session.is_dialer).cloned())
+    };
+    if addresses.is_empty() && inbound_session.is_none() {
         return Err(RequestError::UnknownPeer(*peer));
     }
     let pool = shared.request_pool.get_peer_pool(peer);
@@ -73,7 +79,9 @@ pub(crate) async fn send_request(
         let is_pooled = pooled.is_some();
         let mut stream = match pooled {
             Some((_, stream)) => stream,
-            None => open_connection(shared, &addresses, *peer, Purpose::Request).await.map_err(convert_error)?.stream,
+            None => {
+                connect_server(shared, *peer, &addresses, inbound_session.as_deref()).await.map_err(convert_error)?
+            }
         };
         match exchange_request(shared, &mut stream, peer, &frame, max_response_bytes).await {
             Ok(response) => {
@@ -84,6 +92,25 @@ pub(crate) async fn send_request(
             Err(ConnectionError::Io(_)) if is_pooled => {}
             Err(error) => return Err(convert_error(error)),
         }
+    }
+}
+
+/// Dials `addresses`. If that fails or is slow, the peer is also asked to connect, through the session that it dialed.
+async fn connect_server(
+    shared: &Shared,
+    peer: PublicKey,
+    addresses: &[String],
+    inbound_session: Option<&Session>,
+) -> Result<Stream, ConnectionError> {
+    let mut dial = pin!(async { Ok(open_connection(shared, addresses, peer, Purpose::Request).await?.stream) });
+    let Some(session) = inbound_session else { return dial.await };
+    match tokio::time::timeout(shared.extend_timeout(FALLBACK_DELAY_MS), &mut dial).await {
+        Ok(result @ (Ok(_) | Err(ConnectionError::RefusedByPeer(_)))) => result,
+        Ok(Err(_)) => request_reverse_connection(shared, session).await,
+        Err(_) => tokio::select! {
+            Ok(stream) = dial => Ok(stream),
+            result = request_reverse_connection(shared, session) => result,
+        },
     }
 }
 

@@ -18,6 +18,7 @@ use crate::wire::{self, MAX_REASON_BYTES, MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES,
 
 /// How long a request waits for a permit before it is answered with `Busy`.
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(1);
+const UNSERVED_REASON: &str = "the client's key is neither in the registry nor in network.observers_file";
 
 struct Response {
     body: Bytes,
@@ -42,7 +43,13 @@ async fn serve_request(context: &Context, connection: &mut Connection) -> Result
         return Err(ConnectionError::Version(connection.hello.versions));
     }
     let check_access = || shared.peers.read().check_access(&peer).map_err(ConnectionError::RefusedLocally);
-    check_access()?;
+    if let Err(error) = check_access() {
+        // The handshake of a reverse connection cannot carry the server's refusal.
+        if connection.is_dialer {
+            write_chunk(shared, stream, &wire::encode_record(&ResponseHeader::Refused(UNSERVED_REASON.into()))).await?;
+        }
+        return Err(error);
+    }
 
     let computed = Notify::new();
     let compute = async {

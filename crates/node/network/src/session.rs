@@ -20,8 +20,9 @@ use crate::handshake::Connection;
 use crate::monitor::Timers;
 use crate::network::{Context, increase_counter};
 use crate::queue::Queue;
+use crate::reverse::{ReverseQueue, open_reverse_connection};
 use crate::tls::Stream;
-use crate::wire::{self, Decision, HEARTBEAT_MARKER, Hello, Refusal};
+use crate::wire::{self, Decision, HEARTBEAT_MARKER, Hello, REVERSE_MARKER, Refusal};
 use crate::{Channel, dial};
 
 pub(crate) struct Session {
@@ -46,7 +47,8 @@ pub(crate) struct Session {
     pub timers: Mutex<Timers>,
     /// Passes an accepted bulk connection to the session.
     pub bulk_sender: Mutex<Option<oneshot::Sender<Stream>>>,
-    closed: CancellationToken,
+    pub reverse_queue: ReverseQueue,
+    pub closed: CancellationToken,
     /// Cancelled after the last event of this session and of all its predecessors.
     pub finished: CancellationToken,
 }
@@ -113,6 +115,7 @@ pub(crate) fn start_session(
         announced_bulk_count: AtomicU64::new(0),
         timers: Mutex::default(),
         bulk_sender: Mutex::new((!is_dialer).then_some(bulk_sender)),
+        reverse_queue: ReverseQueue::default(),
         closed: context.key_lifetime.child_token(),
         finished: CancellationToken::new(),
     });
@@ -134,16 +137,6 @@ impl Session {
             Channel::Control => &self.control,
             Channel::Bulk => &self.bulk,
         }
-    }
-
-    /// The address that this node dialed, or else the peer's source address with the port that it announced.
-    pub(crate) fn get_listen_address(&self) -> SocketAddr {
-        let mut address = self.remote_address;
-        if !self.is_dialer {
-            address.set_ip(address.ip().to_canonical());
-            address.set_port(self.hello.listen_port);
-        }
-        address
     }
 
     pub(crate) fn is_open(&self) -> bool {
@@ -239,6 +232,10 @@ impl Session {
                 self.announced_bulk_count.store(reader.read_u64_le().await?, Relaxed);
                 continue;
             }
+            if length == REVERSE_MARKER && channel == Channel::Control && self.is_dialer {
+                open_reverse_connection(context, self);
+                continue;
+            }
             let message = wire::read_payload(reader, length, MAX_MESSAGE_BYTES).await?;
             increase_counter(&link.received_count, 1);
             increase_counter(&counters.received_messages, 1);
@@ -258,8 +255,8 @@ impl Session {
         let (link, counters) = (self.get_link(channel), &context.shared.counters);
         loop {
             let messages = link.queue.pop_batch();
-            let heartbeat = if channel == Channel::Control { self.take_heartbeat() } else { Vec::new() };
-            if messages.is_empty() && heartbeat.is_empty() {
+            let markers = if channel == Channel::Control { self.take_markers() } else { Vec::new() };
+            if messages.is_empty() && markers.is_empty() {
                 link.queue.wakeup.notified().await;
                 continue;
             }
@@ -267,22 +264,25 @@ impl Session {
             increase_counter(&link.sent_count, messages.len());
             increase_counter(&counters.sent_messages, messages.len());
             increase_counter(&counters.sent_bytes, messages.iter().map(Bytes::len).sum());
-            write_frames(writer, &heartbeat, &messages).await?;
+            write_frames(writer, &markers, &messages).await?;
         }
     }
 
-    /// A due heartbeat, encoded.
-    fn take_heartbeat(&self) -> Vec<u8> {
-        let is_due = self.is_heartbeat_due.swap(false, Relaxed);
-        if is_due { encode(&(HEARTBEAT_MARKER, self.bulk.sent_count.load(Relaxed))) } else { Vec::new() }
+    /// The requests for reverse connections and a due heartbeat, encoded.
+    fn take_markers(&self) -> Vec<u8> {
+        let mut markers = self.reverse_queue.take_markers();
+        if self.is_heartbeat_due.swap(false, Relaxed) {
+            markers.extend(encode(&(HEARTBEAT_MARKER, self.bulk.sent_count.load(Relaxed))));
+        }
+        markers
     }
 }
 
 /// One vectored write lets rustls pack all the frames into as few records and system calls as possible.
-async fn write_frames(writer: &mut (impl AsyncWrite + Unpin), heartbeat: &[u8], messages: &[Bytes]) -> io::Result<()> {
+async fn write_frames(writer: &mut (impl AsyncWrite + Unpin), markers: &[u8], messages: &[Bytes]) -> io::Result<()> {
     let lengths: Vec<_> = messages.iter().map(|message| (message.len() as u32).to_le_bytes()).collect();
     let frames = lengths.iter().zip(messages).flat_map(|(length, message)| [length.as_slice(), message]);
-    let mut slices: Vec<_> = std::iter::once(heartbeat).chain(frames).map(IoSlice::new).collect();
+    let mut slices: Vec<_> = std::iter::once(markers).chain(frames).map(IoSlice::new).collect();
     let mut remainder = slices.as_mut_slice();
     while !remainder.is_empty() {
         match writer.write_vectored(remainder).await? {

@@ -20,13 +20,19 @@ const MAX_RECORD_BYTES: usize = 2048;
 pub(crate) const MAX_REASON_BYTES: usize = 1024;
 /// Replaces a frame's length on a control connection. A `u64` count of bulk messages follows.
 pub(crate) const HEARTBEAT_MARKER: u32 = u32::MAX;
+/// Replaces a frame's length on a control connection, and asks its dialer for a [`Purpose::Reverse`] connection.
+pub(crate) const REVERSE_MARKER: u32 = u32::MAX - 1;
 const MAGIC: [u8; 4] = *b"QLNW";
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Purpose {
     Control,
-    Bulk { session_number: u64 },
+    Bulk {
+        session_number: u64,
+    },
     Request,
+    /// A request connection on which the dialer is the server.
+    Reverse,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
@@ -39,7 +45,7 @@ pub(crate) enum Refusal {
     UnknownPeerLimit(u64),
     #[error("a session already exists")]
     Duplicate,
-    #[error("no session is waiting for this bulk connection")]
+    #[error("no session is waiting for this connection")]
     UnknownSession,
     #[error("the limit on request connections is reached")]
     RequestLimit,
@@ -55,7 +61,6 @@ pub(crate) struct Hello {
     pub incarnation: u64,
     /// Rises with each node that a remote signer is assigned to, and is 0 for any other key (N3).
     pub assignment: u64,
-    pub listen_port: u16,
     /// The sender's timeout for this connection. The receiver derives its heartbeat interval from it.
     pub timeout_ms: u64,
     /// The dialer's claim to be a validator, which grants no access (N18), or whether the listener serves the dialer.

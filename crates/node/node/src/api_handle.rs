@@ -132,6 +132,12 @@ impl NodeHandle for Node {
         crate::state_sync::archive_watch::has_unread_store(self)
     }
 
+    fn is_fetching_history(&self) -> bool {
+        let caught_up_height = self.get_status().and_then(|status| status.caught_up_height);
+        let (ledger, progress) = (Node::get_ledger(self), self.backfill_progress.read().clone());
+        ledger.zip(caught_up_height).is_some_and(|(ledger, height)| progress.is_fetching(&ledger, height))
+    }
+
     fn is_archive_failing(&self) -> bool {
         self.archive.as_ref().is_some_and(|archive| archive.history.is_failing())
     }

@@ -39,6 +39,8 @@ pub struct Node {
     pub read_certifier: crate::read_certifier::ReadCertifier,
     pub catch_up_budget: qledger_sync::TransferBudget,
     pub backfill_budget: qledger_sync::TransferBudget,
+    /// Of the backfill of `ledger`.
+    pub backfill_progress: RwLock<Arc<qledger_sync::BackfillProgress>>,
     pub verification: VerificationPool,
     pub programs: Programs,
     pub guard_program: qledger_execution::Program,

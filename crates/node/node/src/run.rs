@@ -177,6 +177,7 @@ pub(crate) fn start_node(config: Config, interceptor: Arc<dyn Interceptor>) -> R
         read_certifier,
         catch_up_budget: Default::default(),
         backfill_budget: Default::default(),
+        backfill_progress: RwLock::default(),
         metrics,
         interceptor,
         runtime: Handle::current(),

@@ -230,13 +230,15 @@ async fn run_until_replaced(
     ledger: Arc<Ledger>,
     starting_point: &StartingPoint,
 ) -> Result<Option<Snapshot>> {
+    let progress = Arc::new(qledger_sync::BackfillProgress::default());
+    *node.backfill_progress.write() = progress.clone();
     let _uploader = node.archive.as_ref().map(|archive| archive.attach_ledger(&ledger, node)).transpose()?;
     *node.ledger.write() = Some(ledger.clone());
     let server = Arc::new(qledger_sync::Server::new(ledger.clone()));
     *node.sync_source.write() = Some(server.clone());
     let verifier = Arc::new(ChainVerifier(node.chain_id));
     let is_archive = node.config.archive;
-    let backfill = qledger_sync::run_backfill(node.clone(), ledger.clone(), verifier, is_archive);
+    let backfill = qledger_sync::run_backfill(node.clone(), ledger.clone(), verifier, is_archive, progress);
     let snapshot = tokio::select! {
         snapshot = run_replicas(node, &ledger) => snapshot?,
         () = wait_for_state_damage(&ledger) => None,

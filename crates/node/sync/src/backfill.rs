@@ -4,6 +4,7 @@ mod ancestors;
 mod batches;
 mod blocks;
 mod memberships;
+mod progress;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, RandomState};
@@ -16,6 +17,7 @@ use qledger_types::{PublicKey, SignatureVerifier};
 use tokio::time::Instant;
 
 use self::batches::BatchScope;
+pub use self::progress::BackfillProgress;
 use crate::Transport;
 use crate::protocol::Failure;
 use crate::transport::run_blocking;
@@ -24,6 +26,8 @@ use crate::transport::run_blocking;
 const MAX_REQUESTS: usize = 4;
 const MIN_IDLE_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_IDLE_INTERVAL: Duration = Duration::from_secs(8);
+/// A task that has stored nothing for this long counts its items as unavailable, even if some validators never answer.
+const STALL_TIMEOUT: Duration = Duration::from_secs(30);
 const SUSPENSION: Duration = Duration::from_secs(60);
 /// A peer is slow if its last reply took this multiple of the fastest supplier's, plus `SLOW_MARGIN`.
 const SLOW_FACTOR: u32 = 4;
@@ -69,6 +73,8 @@ struct Backfill<T> {
     verifier: Arc<dyn SignatureVerifier>,
     rotation: Mutex<PeerRotation>,
     idle_interval: Mutex<Duration>,
+    /// When the task last stored an item, lacked none, or had no peer.
+    progress_time: Mutex<Instant>,
 }
 
 /// Runs until it is dropped. It always fetches missing batches, and the blocks of [`Ledger::list_required_gaps`].
@@ -77,15 +83,16 @@ pub async fn run_backfill<T: Transport>(
     ledger: Arc<Ledger>,
     verifier: Arc<dyn SignatureVerifier>,
     is_archive: bool,
+    progress: Arc<BackfillProgress>,
 ) {
     let [ancestors, memberships, blocks, recent_batches, old_batches] =
         std::array::from_fn(|_| Backfill::new(&transport, &ledger, &verifier));
     tokio::join!(
         ancestors.run_ancestor_task(),
         memberships.run_membership_task(),
-        blocks.run_block_task(is_archive),
-        recent_batches.run_batch_task(BatchScope::Recent),
-        old_batches.run_batch_task(BatchScope::Old),
+        blocks.run_block_task(is_archive, &progress),
+        recent_batches.run_batch_task(BatchScope::Recent, &progress),
+        old_batches.run_batch_task(BatchScope::Old, &progress),
     );
 }
 
@@ -107,6 +114,7 @@ impl<T: Transport> Backfill<T> {
             verifier: Arc::clone(verifier),
             rotation: Mutex::default(),
             idle_interval: Mutex::new(MIN_IDLE_INTERVAL),
+            progress_time: Mutex::new(Instant::now()),
         }
     }
 
@@ -119,6 +127,24 @@ impl<T: Transport> Backfill<T> {
             *self.idle_interval.lock() = MAX_IDLE_INTERVAL.min(interval * 2);
             tokio::time::sleep(interval).await;
         }
+    }
+
+    /// Returns whether the task has stalled.
+    fn record_progress(&self, has_progressed: bool) -> bool {
+        let mut progress_time = self.progress_time.lock();
+        if has_progressed || self.transport.list_peers().is_empty() {
+            *progress_time = Instant::now();
+        }
+        progress_time.elapsed() >= STALL_TIMEOUT
+    }
+
+    /// Whether `peers` holds every connected peer and every other active validator.
+    fn includes_every_source(&self, peers: &BTreeSet<PublicKey>) -> bool {
+        let membership = Arc::clone(&self.ledger.get_head().tip.registry.membership);
+        let keys = peers.iter().copied().chain(self.ledger.get_node_key());
+        let ids: BTreeSet<_> = keys.filter_map(|key| membership.find_by_key(&key)).collect();
+        (0..).take(membership.validators.len()).all(|id| ids.contains(&id) || membership.get_active(id).is_none())
+            && self.transport.list_peers().iter().all(|peer| peers.contains(peer))
     }
 
     async fn call_ledger<R: Send + 'static>(&self, function: impl FnOnce(&Ledger) -> R + Send + 'static) -> R {
@@ -145,7 +171,7 @@ impl<T: Transport> Backfill<T> {
                     return Ok(value);
                 }
                 Err(Failure::Absent) => _ = absent_peers.insert(peer),
-                Err(Failure::Unavailable(_)) => {}
+                Err(Failure::Unavailable(reason)) => tracing::debug!(%peer, reason, "backfill request failed"),
                 Err(failure) => {
                     tracing::warn!(%peer, %failure, "backfill replaced a peer");
                     self.rotation.lock().suspended_until.insert(peer, Instant::now() + SUSPENSION);

@@ -64,7 +64,7 @@ impl BlockCache {
 }
 
 /// Returns the block's length and the bytes of range `index`.
-fn decode_range(payload: &Bytes, index: u32) -> Result<(usize, Bytes), Failure> {
+pub(crate) fn decode_range(payload: &Bytes, index: u32) -> Result<(usize, Bytes), Failure> {
     let prefix = payload.first_chunk().ok_or_else(|| Failure::from_invalid("the range has no block length"))?;
     let (block_length, range) = (u32::from_le_bytes(*prefix) as usize, payload.slice(prefix.len()..));
     match block_length.saturating_sub(index as usize * BLOCK_RANGE_BYTES).min(BLOCK_RANGE_BYTES) {

@@ -111,18 +111,22 @@ impl Request {
 
     /// Returns the payload of a response to this request.
     pub fn open_response(&self, response: &Bytes) -> Result<Bytes, Failure> {
-        if !(PREFIX_BYTES..=MAX_RESPONSE_BYTES).contains(&response.len()) {
-            let reason = format!("it has {} bytes, expected {PREFIX_BYTES} to {MAX_RESPONSE_BYTES}", response.len());
-            return Err(Failure::Invalid(reason));
-        }
-        let (status, payload) = strip_version(response).map_err(Failure::Unavailable)?.split_at(1);
-        match decode_payload(status)? {
-            Status::Found => Ok(response.slice(PREFIX_BYTES..)),
-            Status::Absent => Err(Failure::Absent),
-            Status::Refused => {
-                let reason = String::from_utf8_lossy(&payload[..payload.len().min(MAX_REASON_BYTES)]);
-                Err(Failure::Unavailable(format!("refused with {reason:?}")))
-            }
+        open_response(response)
+    }
+}
+
+pub(crate) fn open_response(response: &Bytes) -> Result<Bytes, Failure> {
+    if !(PREFIX_BYTES..=MAX_RESPONSE_BYTES).contains(&response.len()) {
+        let reason = format!("it has {} bytes, expected {PREFIX_BYTES} to {MAX_RESPONSE_BYTES}", response.len());
+        return Err(Failure::Invalid(reason));
+    }
+    let (status, payload) = strip_version(response).map_err(Failure::Unavailable)?.split_at(1);
+    match decode_payload(status)? {
+        Status::Found => Ok(response.slice(PREFIX_BYTES..)),
+        Status::Absent => Err(Failure::Absent),
+        Status::Refused => {
+            let reason = String::from_utf8_lossy(&payload[..payload.len().min(MAX_REASON_BYTES)]);
+            Err(Failure::Unavailable(format!("refused with {reason:?}")))
         }
     }
 }

@@ -20,7 +20,8 @@ pub trait Transport: Send + Sync + 'static {
     /// The peers that are connected now.
     fn list_peers(&self) -> Vec<PublicKey>;
 
-    /// Returns what the peer's [`crate::Server`] answers. The future is dropped when it times out.
+    /// Returns what the peer's [`crate::Server`] answers through [`crate::serve_requests`].
+    /// The future is dropped when it times out.
     fn request(&self, peer: PublicKey, request: Vec<u8>) -> impl Future<Output = Result<Bytes, String>> + Send;
 
     /// The limit for the encoded block at `height` from `peer`.
@@ -43,10 +44,17 @@ pub(crate) async fn request_payload(
     request: Request,
     timeout_ms: u64,
 ) -> Result<Bytes, Failure> {
-    let response =
-        tokio::time::timeout(Duration::from_millis(timeout_ms), transport.request(peer, request.encode_bytes()));
-    let response = response.await.map_err(|_| Failure::Timeout(timeout_ms))?.map_err(Failure::Unavailable)?;
-    request.open_response(&response)
+    request.open_response(&exchange_bytes(transport, peer, request.encode_bytes(), timeout_ms).await?)
+}
+
+pub(crate) async fn exchange_bytes(
+    transport: &impl Transport,
+    peer: PublicKey,
+    request: Vec<u8>,
+    timeout_ms: u64,
+) -> Result<Bytes, Failure> {
+    let response = tokio::time::timeout(Duration::from_millis(timeout_ms), transport.request(peer, request));
+    response.await.map_err(|_| Failure::Timeout(timeout_ms))?.map_err(Failure::Unavailable)
 }
 
 pub(crate) async fn fetch_digest(
@@ -75,7 +83,11 @@ pub(crate) async fn request_block(
     timeout_ms: u64,
 ) -> Result<Box<FinalizedBlock>, Failure> {
     let payload = request_block_bytes(transport, peer, height, timeout_ms).await?;
-    let finalized: Box<FinalizedBlock> = run_blocking(move || decode_payload(&payload)).await?;
+    run_blocking(move || decode_block(&payload, height)).await
+}
+
+pub(crate) fn decode_block(bytes: &[u8], height: Height) -> Result<Box<FinalizedBlock>, Failure> {
+    let finalized: Box<FinalizedBlock> = decode_payload(bytes)?;
     match finalized.block.header.height {
         actual if actual == height => Ok(finalized),
         actual => Err(Failure::Invalid(format!("the block has height {actual}, expected {height}"))),

@@ -9,7 +9,7 @@ use qledger_storage::Ledger;
 use qledger_types::Height;
 use tokio::time::Instant;
 
-use super::{Assessment, FORK_MESSAGE, STALL_AGE_MS, assess_node, format_share};
+use super::{Assessment, BACKFILL_MESSAGE, FORK_MESSAGE, STALL_AGE_MS, assess_node, format_share};
 use crate::context::Context;
 use crate::error::{ApiError, ApiResult};
 
@@ -118,6 +118,7 @@ impl Context {
             .or_else(|| assessment.describe_observer_limit())
             .or_else(|| self.node.is_archive_failing().then(|| ARCHIVE_MESSAGE.into()))
             .or_else(|| self.node.describe_slow_executor())
+            .or_else(|| self.node.is_fetching_history().then(|| BACKFILL_MESSAGE.into()))
     }
 
     /// A validator that cannot sign a batch would hold a submission until its key or signer returns, and one

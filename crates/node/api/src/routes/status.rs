@@ -188,7 +188,7 @@ pub async fn get_liveness(State(context): State<Arc<Context>>) -> ApiResult<Json
 
 /// Check that the node should get member traffic
 ///
-/// It fails while the node syncs, is stalled or is isolated, and on a validator that does not vote. A halt alone does not fail it.
+/// It fails while the node syncs, fetches history that it must keep, is stalled or is isolated, and on a validator that does not vote. A halt alone does not fail it.
 #[utoipa::path(get, path = "/health/ready", security(()),
     responses((status = 200, description = "The node answers from the latest finalized height", body = Health)))]
 pub async fn get_readiness(State(context): State<Arc<Context>>) -> ApiResult<Json<Health>> {
@@ -211,6 +211,9 @@ pub async fn get_readiness(State(context): State<Arc<Context>>) -> ApiResult<Jso
             Err(ApiError::new(ErrorCode::Partitioned, message))
         }
         _ if let Some(error) = assessment.as_ref().and_then(Assessment::get_readiness_error) => Err(error.into()),
+        _ if context.node.is_fetching_history() => {
+            Err(ApiError::new(ErrorCode::Syncing, crate::assessment::BACKFILL_MESSAGE))
+        }
         health => Ok(Json(health)),
     }
 }

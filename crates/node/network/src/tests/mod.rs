@@ -71,7 +71,6 @@ fn encode_hello(purpose: Purpose) -> Vec<u8> {
         chain_id: CHAIN_ID,
         incarnation: 7,
         assignment: 0,
-        listen_port: 9,
         timeout_ms: 3000,
         is_dialer_known: true,
         purpose: Ok(purpose),

@@ -12,9 +12,9 @@ fn start_arbiter() -> (Network, SecretKey) {
 #[test]
 fn the_hello_encoding_is_frozen() {
     let fields: [&[u8]; 5] = [
-        b"QLNW\x05\0\x49\0\0\0\x05\0\x05\0",
+        b"QLNW\x05\0\x47\0\0\0\x05\0\x05\0",
         &[1; 32],
-        b"\x07\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\x09\0",
+        b"\x07\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0",
         b"\xb8\x0b\0\0\0\0\0\0",
         b"\x01\x01\x01\x05\0\0\0\0\0\0\0",
     ];

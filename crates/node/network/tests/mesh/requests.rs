@@ -31,7 +31,7 @@ async fn sizes_are_accepted_up_to_their_limits() {
     assert!(matches!(send_request(MAX_REQUEST_BYTES + 1).await, Err(RequestError::TooLarge { .. })));
     let error = client.network.send_request(&server.key, "11".into(), 10, TIMEOUT).await.unwrap_err();
     assert!(error.to_string().contains("11 bytes, and the limit is 10"), "{error}");
-    // The server knows the client's address only from its hello.
+    // The server knows no address of the client.
     assert_eq!(spawn_request(&server, &client, 5).await.unwrap(), Ok(build_payload(5)));
 }
 
@@ -129,5 +129,21 @@ async fn test_bug_410_request_uses_the_inbound_session_if_the_registered_address
         client.network.set_validators([(server.key, address)]);
         server.connect_to(&client).await;
         assert_eq!(spawn_request(&client, &server, 5).await.unwrap(), Ok(build_payload(5)));
+    }
+}
+
+#[tokio::test]
+async fn test_bug_3086_requests_reach_an_observer_that_accepts_no_connection_at_its_source_address() {
+    let validator = Node::spawn(build_config(0));
+    // The source address of its connections is 127.0.0.1.
+    let observer = Node::spawn(Config { listen_address: ([127, 0, 77, 3], 0).into(), ..build_config(1) });
+    observer.connect_to(&validator).await;
+    let guard = observer.recorder.request_lock.write().await;
+    let requests: Vec<_> = (0..30).map(|length| spawn_request(&validator, &observer, length)).collect();
+    let has_ended = || requests.iter().any(JoinHandle::is_finished);
+    wait_until("eight requests", || observer.recorder.request_count.load(SeqCst) >= 8 || has_ended()).await;
+    drop(guard);
+    for (length, request) in requests.into_iter().enumerate() {
+        assert_eq!(request.await.unwrap(), Ok(build_payload(length)));
     }
 }

@@ -67,7 +67,9 @@ fn run_worker(node: &Node, queue: &Mutex<FairQueue<Request>>, wakeups: Receiver<
                 .filter(|_| !request.reply.is_closed())
                 .ok_or_else(|| "the node has no state yet".to_owned())
                 .map(|server| {
-                    node.interceptor.serve_request(peer, &request.bytes, &|bytes| server.serve_request(peer, bytes))
+                    qledger_sync::serve_requests(&request.bytes, |bytes| {
+                        node.interceptor.serve_request(peer, bytes, &|bytes| server.serve_request(peer, bytes))
+                    })
                 }),
         };
         queue.lock().charge_peer(peer, start_time.elapsed());

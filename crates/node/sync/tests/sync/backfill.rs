@@ -52,7 +52,13 @@ async fn missing_batches_are_fetched_despite_byzantine_peers() {
         build_wrong_height_responder(&chain, &server),
     ];
     let verifier = chain.verifier.clone();
-    let task = tokio::spawn(run_backfill(MockTransport::new(responders), Arc::clone(&ledger), verifier, false));
+    let task = tokio::spawn(run_backfill(
+        MockTransport::new(responders),
+        Arc::clone(&ledger),
+        verifier,
+        false,
+        Arc::default(),
+    ));
     wait_until(|| ledger.list_missing_batches(100).unwrap().is_empty()).await;
     task.abort();
     for height in 1..=7 {
@@ -71,7 +77,7 @@ async fn archive_fetches_the_history_before_its_state_sync_despite_byzantine_pee
     transport.connect_peer(1, build_signature_forger(&server));
     transport.connect_peer(2, build_wrong_height_responder(&chain, &server));
     let verifier = chain.verifier.clone();
-    let task = tokio::spawn(run_backfill(transport, Arc::clone(&ledger), verifier, true));
+    let task = tokio::spawn(run_backfill(transport, Arc::clone(&ledger), verifier, true, Arc::default()));
     wait_until(|| (1..=8).all(|height| ledger.read_block_batches(height).unwrap().is_some())).await;
     task.abort();
     for (height, entry) in (1..=8).zip(&chain.entries) {
@@ -99,7 +105,7 @@ async fn damaged_transitions_and_evidence_are_fetched_again_despite_a_byzantine_
     // The rotation asks peer 1 first.
     let transport = MockTransport::new([build_honest_responder(&server), build_signature_forger(&server)]);
     let verifier = chain.verifier.clone();
-    let task = tokio::spawn(run_backfill(transport, Arc::clone(&ledger), verifier, false));
+    let task = tokio::spawn(run_backfill(transport, Arc::clone(&ledger), verifier, false, Arc::default()));
     wait_until(|| ledger.find_missing_transition().is_none() && ledger.has_evidence(EVIDENCE_HEIGHT)).await;
     task.abort();
     assert_eq!(ledger.list_transitions(0, 9).unwrap(), source.list_transitions(0, 3).unwrap());
@@ -116,7 +122,7 @@ async fn evidence_before_a_state_sync_is_fetched() {
     // Backfill also requests the last day's blocks, and the evidence must not wait for them.
     transport.block_delays.lock().insert(build_peer_key(0), std::time::Duration::from_secs(3600));
     let verifier = chain.verifier.clone();
-    let task = tokio::spawn(run_backfill(transport, Arc::clone(&ledger), verifier, false));
+    let task = tokio::spawn(run_backfill(transport, Arc::clone(&ledger), verifier, false, Arc::default()));
     wait_until(|| ledger.has_evidence(EVIDENCE_HEIGHT)).await;
     task.abort();
     assert_eq!(ledger.list_history_gaps(), [1..=8]);
@@ -134,7 +140,8 @@ async fn damaged_oldest_block_is_fetched_again() {
     std::os::unix::fs::FileExt::write_all_at(&file, b"damage", 100_000).unwrap();
     assert_eq!(ledger.get_block(1).unwrap(), None);
     let transport = MockTransport::new([build_honest_responder(&server)]);
-    let task = tokio::spawn(run_backfill(transport, Arc::clone(&ledger), chain.verifier.clone(), false));
+    let task =
+        tokio::spawn(run_backfill(transport, Arc::clone(&ledger), chain.verifier.clone(), false, Arc::default()));
     wait_until(|| ledger.get_block(1).unwrap().as_ref() == Some(&chain.get_entry(1).finalized)).await;
     task.abort();
 }
@@ -162,7 +169,13 @@ async fn test_bug_302_batches_are_fetched_above_a_gap_that_stays_open() {
         1,
         Arc::new(move |request| if is_forged(request) { forger(request) } else { fallback(request) }),
     );
-    let task = tokio::spawn(run_backfill(Arc::clone(&transport), Arc::clone(&ledger), chain.verifier.clone(), false));
+    let task = tokio::spawn(run_backfill(
+        Arc::clone(&transport),
+        Arc::clone(&ledger),
+        chain.verifier.clone(),
+        false,
+        Arc::default(),
+    ));
     wait_until(|| (6..=8).all(|height| ledger.read_block_batches(height).unwrap().is_some())).await;
     assert_eq!(ledger.read_block_batches(5).unwrap(), None);
     transport.connect_validator(0, pruned);
@@ -190,8 +203,13 @@ async fn test_bug_308_evidence_is_fetched_from_peers_that_pruned_its_block() {
             _ => responder(request),
         })
     });
-    let task =
-        tokio::spawn(run_backfill(MockTransport::new(responders), Arc::clone(&ledger), chain.verifier.clone(), false));
+    let task = tokio::spawn(run_backfill(
+        MockTransport::new(responders),
+        Arc::clone(&ledger),
+        chain.verifier.clone(),
+        false,
+        Arc::default(),
+    ));
     wait_until(|| ledger.has_evidence(EVIDENCE_HEIGHT)).await;
     task.abort();
     assert_eq!((ledger.list_evidence(), ledger.list_history_gaps()), (source.list_evidence(), vec![1..=8]));
@@ -205,7 +223,13 @@ async fn test_bug_320_blocks_are_fetched_from_the_only_peer_of_250_that_has_them
     let synced = RunningSync::start(&transport, chain.build_sync_options(None)).wait_for_result().await;
     let ledger = chain.install_synced(synced, 8);
     (1..250).for_each(|index| transport.connect_peer(index, Arc::new(|_| Some(encode_response(Status::Absent, &[])))));
-    let task = tokio::spawn(run_backfill(Arc::clone(&transport), Arc::clone(&ledger), chain.verifier.clone(), true));
+    let task = tokio::spawn(run_backfill(
+        Arc::clone(&transport),
+        Arc::clone(&ledger),
+        chain.verifier.clone(),
+        true,
+        Arc::default(),
+    ));
     wait_until(|| ledger.list_history_gaps().is_empty()).await;
     task.abort();
     let request_count =
@@ -229,7 +253,8 @@ async fn test_bug_803_slow_peer_is_not_asked_again_while_others_have_the_blocks(
     // The rotation asks peer 1 first.
     transport.connect_peer(1, Arc::new(respond_slowly));
     transport.block_delays.lock().insert(build_peer_key(1), std::time::Duration::from_secs(8));
-    let task = tokio::spawn(run_backfill(transport, Arc::clone(&ledger), chain.verifier.clone(), true));
+    tokio::time::pause();
+    let task = tokio::spawn(run_backfill(transport, Arc::clone(&ledger), chain.verifier.clone(), true, Arc::default()));
     wait_until(|| ledger.list_history_gaps().is_empty()).await;
     task.abort();
     // Blocks 7 to 4 are requested before the other peer's first reply.

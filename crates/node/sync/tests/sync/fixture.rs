@@ -11,7 +11,9 @@ use qledger_registry::{build_header, build_tip};
 use qledger_state::testing::{ModelState, build_account, build_receipt};
 use qledger_storage::{DataDirectory, Ledger, LedgerOptions, StorageSettings};
 use qledger_sync::protocol::{Request, Status, encode_response};
-use qledger_sync::{Server, SyncOptions, SyncProgress, SyncSettings, SyncedState, Transport, sync_state};
+use qledger_sync::{
+    Server, SyncOptions, SyncProgress, SyncSettings, SyncedState, Transport, serve_requests, sync_state,
+};
 use qledger_types::testing::{
     DEFAULT_STAKES, build_certificate, build_genesis, derive_operator_key, derive_validator_key,
 };
@@ -29,6 +31,8 @@ pub const EVIDENCE_HEIGHT: Height = 3;
 pub const STATIC_SEED: u64 = 2000;
 /// The blocks of a chain with this seed exceed one range.
 pub const LARGE_BLOCK_SEED: u64 = 3000;
+/// The blocks of a chain with this seed have one receipt, and never change the membership.
+pub const SMALL_BLOCK_SEED: u64 = 4000;
 /// Three account chunks.
 pub const ACCOUNT_COUNT: u64 = 66_000;
 /// With `RECEIPTS_PER_BLOCK`, enough that a ledger writes a checkpoint in every interval.
@@ -171,11 +175,15 @@ fn build_entry(verifier: &ChainVerifier, parent: &ChainTip, model: &mut ModelSta
         let evidence = Evidence::DoubleProposal { first: sign_proposal(1), second: sign_proposal(2) };
         body.operations.push(Operation::Evidence(evidence));
     }
-    if seed == STATIC_SEED {
+    if seed == STATIC_SEED || seed == SMALL_BLOCK_SEED {
         body.operations.clear();
     }
     let build_change = |id: u32| AccountChange { id: id.into(), account: build_account(seed + height) };
-    let receipt_count = RECEIPTS_PER_BLOCK * if seed == LARGE_BLOCK_SEED { 8 } else { 1 };
+    let receipt_count = match seed {
+        SMALL_BLOCK_SEED => 1,
+        LARGE_BLOCK_SEED => 8 * RECEIPTS_PER_BLOCK,
+        _ => RECEIPTS_PER_BLOCK,
+    };
     let receipts =
         (0..receipt_count).map(|index| build_receipt(height + 100 + index % 3, height << 32 | index)).collect();
     let outputs = Outputs::new(receipts, [5, 40_000, 65_999].map(build_change).into_iter().collect());
@@ -230,6 +238,8 @@ pub struct MockTransport {
     /// How long each peer takes to answer a chunk request.
     pub chunk_delays: Mutex<BTreeMap<PublicKey, Duration>>,
     pub block_delays: Mutex<BTreeMap<PublicKey, Duration>>,
+    pub batch_delays: Mutex<BTreeMap<PublicKey, Duration>>,
+    /// Only the first request of each list.
     pub requests: Mutex<Vec<Request>>,
     pub latest_epoch: AtomicU64,
 }
@@ -262,19 +272,26 @@ impl Transport for MockTransport {
         self.responders.lock().keys().copied().collect()
     }
 
-    async fn request(&self, peer: PublicKey, request: Vec<u8>) -> Result<Bytes, String> {
-        let request = Request::decode_bytes(&request)?;
+    async fn request(&self, peer: PublicKey, bytes: Vec<u8>) -> Result<Bytes, String> {
+        // The delay of a list is that of its first request.
+        let mut first_request = None;
+        serve_requests(&bytes, |bytes| {
+            first_request = Request::decode_bytes(bytes).ok();
+            None
+        });
+        let request = first_request.ok_or("the request is malformed")?;
         self.requests.lock().push(request);
         let responder = self.responders.lock().get(&peer).cloned().ok_or("the peer is not connected")?;
         let delay = match request {
             Request::Chunk { .. } => self.chunk_delays.lock().get(&peer).copied(),
             Request::Block { .. } => self.block_delays.lock().get(&peer).copied(),
+            Request::Batches { .. } => self.batch_delays.lock().get(&peer).copied(),
             _ => None,
         };
         if let Some(delay) = delay {
             tokio::time::sleep(delay).await;
         }
-        match responder(request) {
+        match serve_requests(&bytes, |bytes| responder(Request::decode_bytes(bytes).unwrap())) {
             Some(response) => Ok(response.into()),
             None => std::future::pending().await,
         }
