@@ -27,11 +27,12 @@ def test_gap_below_the_pruned_history_is_backfilled_and_archived():
         for index in (1, 2, 3):
             (cluster.get_data_directory(index) / "blocks/000000000065.log").unlink()
         cluster.configure_nodes(build_archive_settings(store, local_seconds=1), 3)
+        cluster.configure_nodes({"archive_store.first_required_height": 129}, 3)
         cluster.start_network()
         cluster.wait_for_pruning(256, 3)
         cluster.stop_processes(*cluster.indexes)
         shutil.move(hidden, cluster.get_data_directory(0) / "blocks/000000000065.log")
-        cluster.configure_nodes({"archive": True}, 3)
+        cluster.configure_nodes({"archive": True, "archive_store.first_required_height": None}, 3)
         cluster.start_network()
         paths = list_paths(cluster, range(1, 256, 3), 256)
         with check_regression():

@@ -7,7 +7,7 @@ import pytest
 
 from cluster import Cluster
 from cluster_operations import add_observer, build_archive_settings
-from cluster_restart import abandon_blocks_after_backups, get_incarnation, hide_record_copy
+from cluster_restart import abandon_blocks_after_backups, get_incarnation, hide_record_copy, wait_for_manifest_request
 from cluster_restore import (
     erase_disks,
     hide_objects,
@@ -63,9 +63,9 @@ def check_no_block(cluster: Cluster, height: int) -> None:
     assert not poll_until(has_resumed, SILENCE_S)
 
 
+@pytest.mark.bug(1201, 3080)
 @pytest.mark.parametrize("archiving_indexes", [(0, 1, 2, 3), (3,)], ids=["all-archive", "smallest-archives"])
 def test_archived_payment_survives_the_restore_of_plain_copies(archiving_indexes: tuple[int, ...]) -> None:
-    """Bug 1201."""
     with Cluster(interval_ms=50, account_count=16) as cluster:
         configure_store(cluster, *archiving_indexes)
         start_and_back_up(cluster)
@@ -80,6 +80,20 @@ def test_archived_payment_survives_the_restore_of_plain_copies(archiving_indexes
         assert cluster.wait_for_json(0, f"/v1/blocks/{height}")["header"] == block["header"]
         # This client has stored a header from before the restore.
         pay_and_get_height(cluster, 1)
+
+
+@pytest.mark.bug(3081)
+def test_emptied_validators_replay_their_store() -> None:
+    with Cluster(interval_ms=50, account_count=16) as cluster:
+        configure_store(cluster)
+        cluster.start_network()
+        wait_for_upload(cluster, height := pay_and_get_height(cluster))
+        erase_disks(cluster, *cluster.indexes)
+        cluster.start_nodes(*cluster.indexes)
+        # No validator votes without a manifest, so only the store can have supplied those blocks.
+        wait_for_manifest_request(cluster, *cluster.indexes)
+        cluster.wait_for_height(height, *cluster.indexes)
+        assert not any(map(cluster.is_voting, cluster.indexes))
 
 
 def test_rolled_back_quorum_of_an_old_membership_replays_the_store() -> None:
@@ -170,6 +184,9 @@ def test_two_certified_blocks_in_the_store_stop_the_node() -> None:
         # A rollback that no signer detects starts a second branch without a manifest.
         for index in cluster.indexes:
             hide_record_copy(cluster.get_data_directory(index))
+            # With a catalog, the node would refuse the empty store.
+            for path in cluster.get_data_directory(index).glob("archive-catalog*"):
+                path.unlink()
         with hide_objects(store):
             cluster.start_network()
             wait_for_upload(cluster, cluster.get_height() + 1)

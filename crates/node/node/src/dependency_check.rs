@@ -53,7 +53,11 @@ pub fn check_dependencies(
 
 /// Also explains a wait of C33. Only a running node knows whether a remote signer's record is complete.
 fn check_store(config: &Config, store: &ArchiveConfig, chain_id: Hash) -> Result<Option<String>> {
-    if let Some(outage) = qledger_archive::check_store_access(store, &chain_id)? {
+    let outage = qledger_archive::check_store_access(store, &chain_id)?.or_else(|| {
+        let error = qledger_archive::check_store_identity(store, &chain_id, &config.data_dir).err()?;
+        Some(format!("the node cannot archive until this is resolved: {error:#}"))
+    });
+    if let Some(outage) = outage {
         let effect = match &config.signer {
             Some(_) => ". If its signer was restored or is new, a validator does not vote until then",
             None if SignerFile::has_complete_record(&config.data_dir)? => "",

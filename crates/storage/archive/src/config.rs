@@ -24,7 +24,7 @@ pub struct ArchiveConfig {
     pub checkpoint_interval_seconds: u64,
     /// Limits uploads, and the reads that verify them.
     pub bytes_per_second: u64,
-    /// Lower heights do not count as missing history (AR17). A node with a new disk cannot derive it.
+    /// Lower heights neither count as missing history (AR17) nor hold up a release (AR3). A node with a new disk cannot derive it.
     pub first_required_height: Height,
 }
 

@@ -257,6 +257,22 @@ impl Store {
         !matches!(result, Err(ArchiveError::Unavailable(_)))
     }
 
+    /// Without symbolic links. `None` for a bucket.
+    pub fn resolve_directory(&self) -> ArchiveResult<Option<PathBuf>> {
+        let Some(directory) = &self.directory else { return Ok(None) };
+        let request = tokio::fs::canonicalize(directory)
+            .map_err(|error| ArchiveError::Unavailable(format!("{}: {error}", directory.display())));
+        wait_for_future(limit_duration(REQUEST_TIMEOUT, request)).map(Some)
+    }
+
+    /// Also answers for an object in a storage class that needs a restore.
+    pub fn has_object(&self, name: &str) -> ArchiveResult<bool> {
+        match wait_for_future(self.send_request(name, self.objects.head(&name.into()))) {
+            Err(ArchiveError::Damaged(_)) => Ok(false),
+            result => result.map(|_| true),
+        }
+    }
+
     /// The error of a directory's listing does not tell a denial from an outage.
     async fn is_directory_denied(&self) -> bool {
         let Some(directory) = &self.directory else { return false };

@@ -1,13 +1,13 @@
 //! Copies a ledger's sealed history and checkpoints to the archive, and releases verified volumes for pruning.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use qledger_storage::{Ledger, SEGMENT_HEIGHTS, ServedCheckpoint, is_packed_without_batches, pack_block, unpack_block};
+use qledger_storage::{Ledger, SEGMENT_HEIGHTS, ServedCheckpoint, pack_block, unpack_block};
 use qledger_types::{Hash, Height, Operation, encode};
 use rangemap::RangeSet;
 
@@ -21,8 +21,9 @@ use crate::format::{
 use crate::history::ArchivedHistory;
 use crate::index_tree::TreeWriter;
 use crate::recovery::VolumeRecovery;
+use crate::release_check::{ReleaseCheck, describe_missing_height};
 use crate::scrub::ArchiveScrub;
-use crate::store::{ArchiveError, decode_object};
+use crate::store::ArchiveError;
 use crate::volume_check::SignatureCheck;
 use crate::volume_completion::{CompletionStep, VolumeCompletion};
 
@@ -36,11 +37,11 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 const CHECKPOINT_RETRY_INTERVAL: Duration = Duration::from_mins(5);
 /// Between two reads of a damaged object that the node cannot replace.
 pub const DAMAGE_RETRY_INTERVAL: Duration = Duration::from_mins(1);
-/// How long backfill may make no progress before history is archived without the missing blocks and batches.
+/// How long backfill may make no progress before history is uploaded without the missing blocks and batches.
 const BACKFILL_TIMEOUT: Duration = Duration::from_hours(1);
 /// The same, before a volume is linked to the ledger by a certificate instead of a hash.
 const RECOVERY_BACKFILL_TIMEOUT: Duration = Duration::from_mins(1);
-/// How long a step verifies volumes of the store's catalogs before it uploads.
+/// How long a step verifies volumes before it uploads.
 const RECOVERY_STEP_DURATION: Duration = Duration::from_millis(250);
 const NICE_INCREMENT: i32 = 5;
 
@@ -70,16 +71,25 @@ pub struct Uploader {
     /// `None` on a node that must hold the whole history.
     pub backfill_timeout: Option<Duration>,
     backfill_wait: BackfillWait,
-    /// The last height that was reported as abandoned.
-    abandoned_height: Height,
+    /// From the configuration. No volume is released above a missing block or batch of this or a later height.
+    pub first_required_height: Height,
+    /// The last skipped height that was reported.
+    reported_height: Height,
+    /// The later ones. There is at most one for each gap and incomplete segment.
+    unreported_heights: BTreeSet<Height>,
     signature_check: SignatureCheck,
     recovery: VolumeRecovery,
     import: BlockImport,
+    /// Whether the store may still supply missing blocks: its search has work left, or waits for backfill.
+    is_recovering: bool,
     /// Whether the current step has imported anything.
     is_importing: bool,
     /// Whether the last call of `extend_volume` succeeded and had work.
     is_uploading: bool,
     recovery_wait: BackfillWait,
+    release_check: Option<ReleaseCheck>,
+    /// The index parts that failed attempts to finish the pending volume have uploaded.
+    uploaded_parts: Vec<ObjectReference>,
     scrub: ArchiveScrub,
     completion: Option<VolumeCompletion>,
     /// The heights of the volumes that this uploader has tried to complete.
@@ -107,16 +117,21 @@ impl Uploader {
             signature_check,
             recovery: VolumeRecovery::default(),
             import: BlockImport::new(archive, ledger.get_chain_id()),
+            is_recovering: true,
             is_importing: false,
             is_uploading: false,
             recovery_wait: BackfillWait::default(),
+            release_check: None,
+            uploaded_parts: Vec::new(),
             scrub: ArchiveScrub::default(),
             completion: None,
             completion_heights: RangeSet::new(),
             damaged_volume: None,
             next_gap_check_time: Instant::now(),
             next_release_time: Instant::now(),
-            abandoned_height: 0,
+            first_required_height: archive.config.first_required_height,
+            reported_height: 0,
+            unreported_heights: BTreeSet::new(),
             next_checkpoint_time: Instant::now(),
             is_stopped: Arc::default(),
         }
@@ -155,6 +170,7 @@ impl Uploader {
             let _guard = archive.upload_lock.lock();
             let ledger = self.ledger.upgrade().filter(|_| !self.is_stopped.load(Ordering::Relaxed));
             let recover = |ledger: Arc<_>| {
+                archive.check_store_identity()?;
                 self.is_uploading =
                     std::mem::take(&mut self.is_uploading) && self.extend_volume(&ledger, &archive.get_catalog())?;
                 anyhow::Ok(self.is_uploading || self.recover_catalog(&ledger)?)
@@ -204,6 +220,7 @@ impl Uploader {
         // A step of a replaced ledger must not follow a step of its successor.
         ensure!(!self.is_stopped.load(Ordering::Relaxed), "the uploader has stopped");
         let ledger = self.ledger.upgrade().context("the ledger is closed")?;
+        archive.check_store_identity()?;
         self.backfill_wait.begin_step();
         // Each job runs even if another fails, or one unreadable object would stop the upload of new history.
         let results = [
@@ -228,8 +245,8 @@ impl Uploader {
         let (needs_whole_history, deadline) =
             (self.backfill_timeout.is_none(), Instant::now() + RECOVERY_STEP_DURATION);
         let mut had_work = false;
-        self.is_importing = false;
-        while Instant::now() < deadline {
+        (self.is_importing, self.is_recovering) = (false, true);
+        while !had_work || Instant::now() < deadline {
             let (archive, check, start_time) = (&self.archive, &self.signature_check, Instant::now());
             let byte_count =
                 match self.recovery.run_step(archive, ledger, check, needs_whole_history, is_backfilling)? {
@@ -241,7 +258,11 @@ impl Uploader {
                     }
                     byte_count => byte_count,
                 };
-            let Some(byte_count) = byte_count else { return Ok(had_work) };
+            let Some(byte_count) = byte_count else {
+                self.is_recovering = is_backfilling;
+                self.report_skipped_heights(ledger);
+                return Ok(had_work);
+            };
             self.sleep_after_transfer(start_time, byte_count);
             had_work = true;
         }
@@ -257,7 +278,7 @@ impl Uploader {
         let mut result = Ok(false);
         for gap in ledger.list_insertable_gaps().iter().filter(|gap| *gap.end() < ledger.get_retention_floor()) {
             result = ledger.read_finalized_value(*gap.end(), true).map_err(Into::into).and(result);
-            if ledger.is_height_unavailable(*gap.end()) {
+            if ledger.is_height_unavailable(*gap.end()) && !self.is_recovering {
                 self.archive.report_error(&format_args!("the archive lacks heights {gap:?}, and so does every peer"));
             }
         }
@@ -307,23 +328,51 @@ impl Uploader {
         if !ledger.is_height_unavailable(height) && !self.backfill_wait.has_stalled(ledger, height, timeout) {
             return Ok(false);
         }
-        let cause = format!("no peer supplies the missing block or batches of height {height}");
-        let is_passed = height < self.archive.get_statistics().released_height;
-        ensure!(self.backfill_timeout.is_some() || is_passed, "{cause}; with archive = true, archiving waits for them");
-        if height > self.abandoned_height {
-            self.abandoned_height = height;
-            self.archive.report_error(&format_args!("{cause}; archiving without them"));
+        if self.backfill_timeout.is_none() && height >= self.archive.get_statistics().released_height {
+            ensure!(
+                self.is_recovering,
+                "no peer supplies the missing block or batches of height {height}; with archive = true, archiving \
+                 waits for them"
+            );
+            return Ok(false);
+        }
+        if height > self.reported_height {
+            self.unreported_heights.insert(height);
         }
         Ok(true)
     }
 
+    /// Reports the heights that the uploads have skipped, once the store has not supplied them either.
+    fn report_skipped_heights(&mut self, ledger: &Ledger) {
+        while !self.is_recovering
+            && let Some(height) = self.unreported_heights.pop_first()
+        {
+            let is_missing = !ledger.list_stored_heights().contains(&height)
+                && !self.archive.get_catalog().list_heights().contains(&height);
+            if is_missing || ledger.list_incomplete_heights().contains(&height) {
+                self.reported_height = height;
+                self.archive.report_error(&format_args!(
+                    "no peer supplies the missing block or batches of height {height}; archiving without them"
+                ));
+            }
+        }
+    }
+
+    /// The last height of each required gap with a height of `heights` that `catalog` lacks.
+    fn list_gap_ends(&self, ledger: &Ledger, catalog: &Catalog, heights: Range<Height>) -> Result<Vec<Height>> {
+        let (archived, mut gaps) =
+            (catalog.list_heights(), ledger.list_required_gaps(self.backfill_timeout.is_none())?);
+        gaps.retain(|gap| {
+            let overlap = heights.start.max(*gap.start())..heights.end.min(gap.end() + 1);
+            !overlap.is_empty() && archived.gaps(&overlap).next().is_some()
+        });
+        Ok(gaps.iter().map(|gap| *gap.end()).collect())
+    }
+
     /// Whether backfill may still store a block of `heights` that `catalog` lacks.
     fn is_gap_awaited(&mut self, ledger: &Ledger, catalog: &Catalog, heights: Range<Height>) -> Result<bool> {
-        let archived = catalog.list_heights();
-        for gap in ledger.list_required_gaps(self.backfill_timeout.is_none())? {
-            let overlap = heights.start.max(*gap.start())..heights.end.min(gap.end() + 1);
-            let is_needed = !overlap.is_empty() && archived.gaps(&overlap).next().is_some();
-            if is_needed && !self.is_backfill_abandoned(ledger, *gap.end())? {
+        for height in self.list_gap_ends(ledger, catalog, heights)? {
+            if !self.is_backfill_abandoned(ledger, height)? {
                 return Ok(true);
             }
         }
@@ -443,12 +492,18 @@ impl Uploader {
             return Ok(is_lost);
         };
         let (segments, mut parts) = (self.write_list(heights.clone(), segments)?, Vec::new());
+        let uploaded_parts = std::mem::take(&mut self.uploaded_parts);
         let mut writer = TreeWriter::new(|part_index, bytes| {
-            let part = self.write_referenced(heights.clone(), bytes, |_| build_index_part_name(&segments, part_index));
-            part.map(|part| parts.push(part))
+            let part = ObjectReference::new(heights.clone(), &bytes);
+            if uploaded_parts.get(part_index as usize) != Some(&part) {
+                self.write_object(&build_index_part_name(&segments, part_index), bytes, &part.hash)?;
+            }
+            parts.push(part);
+            Ok(())
         });
-        export.visit_pages(|last_posting, bytes| writer.append_page(last_posting, bytes))?;
-        let index_root = writer.finish_tree()?;
+        let result = export.visit_pages(|last_posting, bytes| writer.append_page(last_posting, bytes));
+        let index_root = result.and_then(|()| writer.finish_tree());
+        let index_root = index_root.inspect_err(|_| self.uploaded_parts = parts.clone())?;
         let volume =
             Volume { segments, index_parts: self.write_list(heights, &parts)?, index_root, is_released: false };
         let mut volumes = [&catalog.volumes[..], &[volume]].concat();
@@ -465,42 +520,40 @@ impl Uploader {
     fn write_catalog(&self, volumes: &[Volume], released_end: Height) -> Result<()> {
         let bytes = Catalog { volumes: volumes.into(), ..Catalog::default() }.encode_file();
         let heights = volumes[0].get_heights().start..released_end;
-        self.write_referenced(heights, bytes, |file| file.build_name(CATALOG_DIRECTORY)).map(drop)
+        self.write_referenced(heights, bytes, |file| file.build_name(CATALOG_DIRECTORY))?;
+        // The store can have been unmounted during this step, and `volumes` identify it from now on.
+        Ok(self.archive.check_store_identity()?)
     }
 
-    /// Fails with [`ArchiveError::Damaged`] unless the volume holds all that the ledger would prune.
-    fn verify_volume(&self, ledger: &Ledger, volume: &Volume) -> Result<()> {
-        let (store, stored, incomplete) =
-            (&self.archive.store, ledger.list_stored_heights(), ledger.list_incomplete_heights());
-        let read_list = |list: &ObjectReference| {
-            let name = list.build_list_name();
-            decode_object::<Vec<ObjectReference>>(&name, &store.verify_object(&name, &list.hash)?)
-        };
-        if !stored.overlaps(&volume.get_heights()) {
-            return Ok(());
-        }
-        for segment in
-            read_list(&volume.segments)?.into_iter().filter(|segment| stored.overlaps(&segment.get_heights()))
-        {
-            for pack in read_list(&segment)? {
-                self.pace_transfer(|| {
-                    let name = pack.build_pack_name();
-                    let bytes = store.verify_object(&name, &pack.hash)?;
-                    // Backfill can complete a block after it was archived without its batches.
-                    let is_outdated =
-                        pack.get_heights().zip(decode_object::<Vec<Vec<u8>>>(&name, &bytes)?).any(|(height, block)| {
-                            stored.contains(&height)
-                                && !incomplete.contains(&height)
-                                && is_packed_without_batches(&block)
-                        });
-                    if is_outdated { Err(ArchiveError::Damaged(name).into()) } else { Ok(bytes.len()) }
-                })?;
+    /// Continues the verification for one step, so that uploads go on meanwhile. Returns whether it has finished.
+    fn verify_volume(&mut self, ledger: &Ledger, volume: Volume) -> Result<bool> {
+        let check = self.release_check.take().filter(|check| check.is_resumable(&volume));
+        let mut check = check.unwrap_or_else(|| ReleaseCheck::new(volume, ledger));
+        let (deadline, mut result) = (Instant::now() + RECOVERY_STEP_DURATION, Ok(()));
+        while result.is_ok() && !check.is_finished() {
+            result = self
+                .pace_transfer(|| check.verify_next_object(&self.archive.store, ledger, self.first_required_height));
+            if Instant::now() >= deadline {
+                break;
             }
         }
-        (0..).zip(read_list(&volume.index_parts)?).try_for_each(|(index, part)| {
-            let name = build_index_part_name(&volume.segments, index);
-            self.pace_transfer(|| Ok(store.verify_object(&name, &part.hash)?.len()))
-        })
+        let is_finished = check.is_finished();
+        self.release_check = Some(check);
+        result.map(|()| is_finished)
+    }
+
+    /// Whether a required block below `end_height` is missing. Pruning would end its backfill, and a stopped node may
+    /// hold it, so only `first_required_height` ends this wait.
+    fn is_release_blocked(&mut self, ledger: &Ledger, catalog: &Catalog, end_height: Height) -> Result<bool> {
+        let floor = ledger.get_retention_floor();
+        if self.is_gap_awaited(ledger, catalog, floor..end_height)? {
+            return Ok(true);
+        }
+        // A later release has already ended the backfill of the heights below it.
+        let start = floor.max(self.first_required_height).max(self.archive.get_statistics().released_height);
+        let Some(height) = self.list_gap_ends(ledger, catalog, start..end_height)?.pop() else { return Ok(false) };
+        ensure!(self.is_recovering, describe_missing_height(height));
+        Ok(true)
     }
 
     /// Reads the oldest unreleased volume again, because its upload may be a day old. A damaged one is uploaded again.
@@ -520,19 +573,25 @@ impl Uploader {
         if age_seconds < self.archive.config.local_seconds && !precedes_release
             || Instant::now() < self.next_release_time
             || self.completion.is_some()
-            || self.is_gap_awaited(ledger, catalog, ledger.get_retention_floor()..heights.start)?
+            || self.is_release_blocked(ledger, catalog, heights.start)?
         {
             return Ok(false);
         }
-        if let Err(error) = self.verify_volume(ledger, &catalog.volumes[index]) {
+        let verification = self.verify_volume(ledger, catalog.volumes[index]);
+        if let Ok(false) = verification {
+            return Ok(true);
+        }
+        if let Err(error) = verification {
             if !matches!(error.downcast_ref(), Some(ArchiveError::Damaged(_))) {
                 return Err(error);
             }
+            self.archive.check_store_identity()?;
             if !self.is_volume_replaceable(ledger, &heights) {
                 self.next_release_time = Instant::now() + DAMAGE_RETRY_INTERVAL;
                 return Err(error);
             }
             self.archive.report_error(&error);
+            self.release_check = None;
             self.archive.update_catalog(|catalog| {
                 catalog.volumes.remove(index);
                 // Only one volume is uploaded at a time, and this one holds up pruning.
@@ -544,6 +603,7 @@ impl Uploader {
         volumes[index].is_released = true;
         self.write_catalog(&volumes, heights.end)?;
         self.archive.update_catalog(|catalog| catalog.volumes = volumes)?;
+        self.release_check = None;
         tracing::info!(first_height = heights.start, last_height = heights.end - 1, "verified an archived volume");
         ledger.request_pruning();
         Ok(true)

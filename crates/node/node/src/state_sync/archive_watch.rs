@@ -135,9 +135,13 @@ async fn read_store<T: Send + 'static>(
 async fn inspect_store(node: &Arc<Node>, ledger: &Arc<Ledger>, start_height: Height) -> Result<(Height, LaterBlocks)> {
     let archive = node.archive.as_ref().expect("only a node with a store is unchecked");
     let (replay, own_ledger) = (Arc::clone(&archive.replay), Arc::clone(ledger));
-    let last_height = read_store(node, ledger, LISTING_TIMEOUT, move || replay.lock().find_last_height()).await?;
+    let history = Arc::clone(&archive.history);
+    let find_last_height = move || {
+        history.check_store_identity()?;
+        replay.lock().find_last_height()
+    };
+    let last_height = read_store(node, ledger, LISTING_TIMEOUT, find_last_height).await?;
     let uploaded_height = archive.history.get_statistics().uploaded_height;
-    // An empty mount point, or another bucket.
     anyhow::ensure!(
         last_height > 0 || uploaded_height == 0,
         "the store has no block, although this node has uploaded up to height {uploaded_height}"

@@ -3,11 +3,11 @@
 use std::fs;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpListener;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use qledger_archive::{ArchiveConfig, ArchiveListing, S3Config};
-use qledger_storage::{StorageError, StorageEvent};
+use qledger_storage::{RemoteHistory, StorageError, StorageEvent};
 use qledger_types::Hash;
 
 use crate::fixture::*;
@@ -212,4 +212,74 @@ fn test_bug_707_scrub_reports_each_damaged_object_of_a_released_volume_checkpoin
         assert!(find_error().unwrap().to_string().contains(path.file_name().unwrap().to_str().unwrap()));
         damage_object(path);
     }
+}
+
+/// Puts an empty directory at the store's path, and returns the store's new path.
+fn unmount_store(fixture: &Fixture) -> PathBuf {
+    let moved_path = fixture.get_directory().with_extension("unmounted");
+    fs::rename(fixture.get_directory(), &moved_path).and_then(|()| fs::create_dir(fixture.get_directory())).unwrap();
+    moved_path
+}
+
+fn assert_store_is_refused(fixture: &mut Fixture) {
+    let (objects, statistics) = (list_objects(&fixture.get_directory()), fixture.archive.get_statistics());
+    let message = fixture.uploader.run_step().unwrap_err().to_string();
+    assert!(message.contains("is not the store that this node wrote"), "{message}");
+    assert_eq!((list_objects(&fixture.get_directory()), fixture.archive.get_statistics()), (objects, statistics));
+}
+
+#[test]
+fn test_bug_3083_empty_mount_point_is_refused_after_every_step() {
+    let mut fixture = Fixture::create(|_| {});
+    while fixture.uploader.run_step().unwrap() {
+        let moved_path = unmount_store(&fixture);
+        assert_store_is_refused(&mut fixture);
+        fs::remove_dir(fixture.get_directory()).and_then(|()| fs::rename(moved_path, fixture.get_directory())).unwrap();
+    }
+    fixture.prune_history();
+    fixture.check_history().unwrap();
+}
+
+#[test]
+fn test_bug_3083_outdated_copy_of_the_store_is_refused_until_it_is_complete() {
+    let mut fixture = Fixture::create_pruned();
+    let (old_directory, new_directory) = (fixture.get_directory(), fixture.node.root.path().join("copy"));
+    let copy_objects = |is_selected: fn(&str) -> bool| {
+        for path in list_objects(&old_directory).iter().filter(|path| is_selected(path.to_str().unwrap())) {
+            let target_path = new_directory.join(path.strip_prefix(&old_directory).unwrap());
+            fs::create_dir_all(target_path.parent().unwrap()).and_then(|()| fs::copy(path, target_path)).unwrap();
+        }
+    };
+    copy_objects(|name| name.contains("/000000000001-"));
+    fixture.config.directory = Some(new_directory.clone());
+    let mut fixture = fixture.restart_node();
+    assert_store_is_refused(&mut fixture);
+    copy_objects(|_| true);
+    fixture.upload_history();
+    fixture.check_history().unwrap();
+}
+
+#[test]
+fn test_bug_3090_verification_continues_after_each_outage_and_delays_no_upload() {
+    let mut fixture = Fixture::create(|config| config.local_seconds = 9);
+    while fixture.archive.list_heights().is_empty() {
+        fixture.uploader.run_step().unwrap();
+    }
+    // The transfer of each pack then ends a step.
+    let pack_bytes = fixture.list_objects("blocks").iter().map(|path| path.metadata().unwrap().len()).min().unwrap();
+    (fixture.config.local_seconds, fixture.config.bytes_per_second) = (0, pack_bytes * 3);
+    let mut fixture = fixture.restart_node();
+    fixture.uploader.run_step().unwrap();
+    let statistics = fixture.archive.get_statistics();
+    assert_eq!((statistics.released_height, statistics.uploaded_height), (0, 192));
+    // The volume has two packs, four lists and one index part, and each step verifies at least one.
+    let is_released = (0..6).any(|_| {
+        let moved_path = fixture.get_directory().with_extension("unmounted");
+        fs::rename(fixture.get_directory(), &moved_path).unwrap();
+        fixture.uploader.run_step().unwrap_err();
+        fs::rename(moved_path, fixture.get_directory()).unwrap();
+        fixture.uploader.run_step().unwrap();
+        fixture.archive.get_statistics().released_height == 128
+    });
+    assert!(is_released);
 }

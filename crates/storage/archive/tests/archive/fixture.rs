@@ -3,6 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, LazyLock};
+use std::time::Duration;
 
 use qledger_archive::{ArchiveConfig, ArchivedHistory, Certification, Uploader};
 use qledger_storage::{Ledger, LocatedReceipt, Outcome, StorageError};
@@ -111,6 +112,11 @@ impl Fixture {
 
     pub fn list_objects(&self, kind: &str) -> Vec<PathBuf> {
         list_objects(&self.get_directory().join(format!("{}/v1/{kind}", self.ledger.get_chain_id())))
+    }
+
+    /// Lets the uploader skip every missing block and batch, and release the volumes above them.
+    pub fn abandon_missing_history(&mut self) {
+        (self.uploader.backfill_timeout, self.uploader.first_required_height) = (Some(Duration::ZERO), LAST_HEIGHT);
     }
 
     pub fn upload_history(&mut self) {

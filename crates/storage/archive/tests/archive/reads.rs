@@ -123,7 +123,7 @@ fn gap_delays_the_upload_until_backfill_is_abandoned_and_is_then_reported() {
     fixture.upload_history();
     assert_eq!(fixture.archive.get_statistics().uploaded_height, 64);
 
-    fixture.uploader.backfill_timeout = Some(Duration::ZERO);
+    fixture.abandon_missing_history();
     fixture.prune_history();
     assert_eq!((fixture.view.list_history_gaps(), fixture.check_payments()), (vec![71..=149], 150));
     for height in (1..=70).chain(150..=LAST_HEIGHT) {

@@ -77,7 +77,7 @@ fn archive_without_batches() -> Fixture {
     let mut fixture = open_snapshot(node, config);
     (1..=LAST_HEIGHT).rev().for_each(|height| fixture.ledger.insert_block(&CHAIN.get_block(height).finalized).unwrap());
     wait_for_index(&fixture.ledger);
-    fixture.uploader.backfill_timeout = Some(Duration::ZERO);
+    fixture.abandon_missing_history();
     fixture.upload_history();
     fixture
 }
@@ -126,7 +126,7 @@ fn test_bug_306_absent_or_outdated_catalog_is_completed_from_the_store() {
 fn test_bug_307_catalog_with_a_gap_is_completed_from_another_of_the_store() {
     let source = Fixture::create_pruned();
     let mut other = delete_segment(Fixture::create(|_| {}), 65);
-    other.uploader.backfill_timeout = Some(Duration::ZERO);
+    other.abandon_missing_history();
     other.prune_history();
     let mut fixture = replace_disk(&source.config, fs::read(other.node.build_path("archive-catalog")).ok());
     copy_objects(&other, &source);
@@ -156,7 +156,7 @@ fn test_bug_316_pending_segments_without_blocks_or_index_do_not_stop_the_uploade
     fixture.uploader.run_step().unwrap();
     fixture.list_objects("blocks").iter().try_for_each(fs::remove_file).unwrap();
     let mut fixture = delete_segment(fixture, 1);
-    fixture.uploader.backfill_timeout = Some(Duration::ZERO);
+    fixture.abandon_missing_history();
     fixture.upload_history();
     let statistics = fixture.archive.get_statistics();
     assert!(statistics.released_height == KEPT_HEIGHT - 1 && statistics.error_count > 0, "{statistics:?}");
@@ -304,7 +304,7 @@ fn test_bug_842_segments_of_an_unfinished_volume_are_restored_from_the_store() {
 #[test]
 fn test_bug_838_gap_below_released_volumes_is_backfilled_and_archived() {
     let mut fixture = delete_segment(Fixture::create(|_| {}), 65);
-    fixture.uploader.backfill_timeout = Some(Duration::ZERO);
+    fixture.abandon_missing_history();
     fixture.prune_history();
     let Fixture { view, ledger, archive, config, node, .. } = fixture;
     drop((view, ledger));
@@ -346,6 +346,9 @@ fn test_bug_883_recovery_continues_during_the_delay_after_a_failed_step() {
     // The transfer of each segment then ends a step.
     let fixture = replace_disk(&ArchiveConfig { bytes_per_second: byte_count / 2, ..source.config.clone() }, None);
     fixture.ledger.set_unavailable_heights([KEPT_HEIGHT - 1].into());
+    // Every step then fails to upload the last segment.
+    let directory = source.list_objects("blocks").pop().unwrap().parent().unwrap().to_owned();
+    fs::remove_dir_all(&directory).and_then(|()| fs::write(&directory, "not a directory")).unwrap();
     let _handle = build_uploader(&fixture.archive, &fixture.ledger, true).start_thread().unwrap();
     wait_until("the volumes are recovered", || matches!(fixture.view.get_block(1), Ok(Some(_))));
     // Each error starts one delay.
@@ -392,5 +395,66 @@ fn test_bug_1096_a_gap_is_required_if_a_working_store_has_a_block_in_it() {
         fixture.uploader.run_step().unwrap();
         // The whole gap is required until backfill has stored the block at the history start.
         assert_eq!(fixture.ledger.list_required_gaps(false).unwrap(), Vec::from_iter(has_packs.then_some(1..=254)));
+    }
+}
+
+/// Runs steps until one fails, and returns its error.
+fn upload_until_error(fixture: &mut Fixture) -> String {
+    loop {
+        match fixture.uploader.run_step() {
+            Ok(had_work) => assert!(had_work, "the uploader is idle: {:?}", fixture.archive.get_statistics()),
+            Err(error) => return error.to_string(),
+        }
+    }
+}
+
+#[test]
+fn test_bug_3084_no_volume_is_released_above_a_gap_that_every_connected_peer_lacks() {
+    let mut fixture = delete_segment(Fixture::create(|config| config.volume_heights = 64), 65);
+    fixture.ledger.set_unavailable_heights([128].into());
+    let message = upload_until_error(&mut fixture);
+    assert!(message.contains("height 128") && message.contains("first_required_height"), "{message}");
+    while fixture.archive.get_statistics().uploaded_height < LAST_HEIGHT {
+        upload_until_error(&mut fixture);
+    }
+    assert_eq!(fixture.archive.get_statistics().released_height, 64);
+    assert_eq!(fixture.ledger.list_required_gaps(false).unwrap(), [65..=128]);
+    backfill_blocks(&fixture.ledger, 65, 128);
+    fixture.prune_history();
+    fixture.check_history().unwrap();
+}
+
+#[test]
+fn test_bug_3084_volume_without_batches_is_not_released() {
+    let (node, config) = build_node();
+    let mut fixture = open_snapshot(node, config);
+    (1..=LAST_HEIGHT).rev().for_each(|height| fixture.ledger.insert_block(&CHAIN.get_block(height).finalized).unwrap());
+    wait_for_index(&fixture.ledger);
+    fixture.uploader.backfill_timeout = Some(Duration::ZERO);
+    assert!(upload_until_error(&mut fixture).contains("first_required_height"));
+    assert_eq!(fixture.archive.get_statistics().released_height, 0);
+    backfill_batches(&fixture.ledger, 1, LAST_HEIGHT);
+    fixture.upload_history();
+    assert_eq!(fixture.archive.read_block(1).unwrap().unwrap().batches, CHAIN.get_block(1).batches);
+    assert_eq!(fixture.archive.get_statistics().released_height, KEPT_HEIGHT - 1);
+}
+
+#[test]
+fn test_bug_3089_history_that_the_store_supplies_is_not_reported_as_lost() {
+    let source = Fixture::create_pruned();
+    let byte_count: u64 = source.list_objects("blocks").iter().map(|path| path.metadata().unwrap().len()).sum();
+    for needs_whole_history in [false, true] {
+        // The transfer of each segment then ends a step.
+        let config = ArchiveConfig { bytes_per_second: byte_count / 2, ..source.config.clone() };
+        let (node, _) = build_node();
+        node.commit_blocks(&node.open_ledger(&CHAIN), &CHAIN, 1..=10);
+        let options = node.build_options(&CHAIN);
+        let ledger = Ledger::open_snapshot(options.clone(), CHAIN.write_snapshot(&options)).unwrap();
+        backfill_blocks(&ledger, KEPT_HEIGHT, LAST_HEIGHT);
+        let mut fixture = Fixture::attach_ledger(ledger, node, config);
+        fixture.uploader = build_uploader(&fixture.archive, &fixture.ledger, needs_whole_history);
+        fixture.ledger.set_unavailable_heights([128, KEPT_HEIGHT - 1].into());
+        fixture.upload_history();
+        assert_eq!((fixture.view.list_history_gaps(), fixture.archive.get_statistics().error_count), (Vec::new(), 0));
     }
 }
