@@ -9,6 +9,7 @@ mod output_file;
 mod payment_text;
 mod sending;
 mod signals;
+mod staleness;
 mod table;
 mod trust;
 

@@ -1,18 +1,17 @@
 //! Ties a proof or an archive to a recent trusted header. Certificates alone do not suffice, because former validator
 //! keys can certify another history from the same genesis.
 
-use std::pin::pin;
-use std::sync::Once;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
-use futures_util::future::{Either, join_all, maybe_done, select};
+use futures_util::future::join_all;
 use qledger_client::{ChainState, Client, ClientError, ClientOptions, ProofError, StateLocation, VerifiedHeader};
 use qledger_schema::ErrorCode;
 use qledger_types::{CertifiedHeader, Genesis, TrustedHeader};
 
 use crate::connection::{NetworkArguments, run_async};
-use crate::output::print_progress;
+use crate::staleness::report_stale_height;
 
 const NODE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A key rotation after the stored header is unknown offline, so this bounds the age of an undetected one.
@@ -115,7 +114,7 @@ async fn compare_with_nodes(
     let result = if is_later {
         confirm_with_nodes(&client, certified).await
     } else {
-        read_with_halt_fallback(&client, async || client.get_header(trusted.height).await).await
+        read_with_halt_fallback(&client, async |client| client.get_header(trusted.height).await).await
     };
     let error = match result.map(|header| convert_header(&header)) {
         Ok(header) => {
@@ -139,7 +138,7 @@ async fn compare_with_nodes(
         ensure!(!client.has_node_answer(), describe_refusal(&error));
         return Ok(None);
     }
-    match client.get_latest_header().await.map(|head| convert_header(&head)) {
+    match client.with_stale_reads().get_latest_header().await.map(|head| convert_header(&head)) {
         Ok(head) if head.height < trusted.height => Err(anyhow::Error::new(error).context(NodesBehind { head })),
         _ => Err(anyhow::anyhow!(describe_refusal(&error))),
     }
@@ -181,44 +180,32 @@ pub async fn list_node_heads(network: &NetworkArguments) -> Result<Vec<TrustedHe
 }
 
 async fn confirm_with_nodes(client: &Client, certified: &CertifiedHeader) -> Result<VerifiedHeader, ClientError> {
-    read_with_halt_fallback(client, async || client.confirm_header(certified).await).await
+    read_with_halt_fallback(client, async |client| client.confirm_header(certified).await).await
 }
 
-/// Runs `read`, and repeats it with a warning if the read barrier blocked it.
+/// Runs `read` of a final block, after the read barrier has made the head current. If only the barrier fails, as in a
+/// halt, it runs with a warning.
 pub async fn read_with_halt_fallback(
     client: &Client,
-    read: impl AsyncFn() -> Result<VerifiedHeader, ClientError>,
+    read: impl AsyncFn(&Client) -> Result<VerifiedHeader, ClientError>,
 ) -> Result<VerifiedHeader, ClientError> {
-    static WARNING: Once = Once::new();
-    // The report needs no quorum. It runs concurrently, so that a slow node has the whole timeout for it.
-    let (first_read, mut report) = (pin!(read()), pin!(maybe_done(client.get_halt_report())));
-    let result = match select(first_read, report.as_mut()).await {
-        Either::Left((result, _)) => result,
-        Either::Right(((), first_read)) => first_read.await,
+    static HAS_WARNED: AtomicBool = AtomicBool::new(false);
+    let stale_client = client.with_stale_reads();
+    stale_client.get_latest_header().await?;
+    let barrier_error = match client.get_latest_header().await {
+        Ok(_) => return read(&stale_client).await,
+        Err(error) if error.is_retryable() => error,
+        Err(error) => return Err(error),
     };
-    let has_report = async {
-        report.as_mut().await;
-        matches!(report.as_mut().take_output(), Some(Ok(_)))
+    let header = match read(&stale_client).await {
+        // The nodes may be behind, so their head does not refute a later block.
+        Err(ClientError::Proof(ProofError::AboveTrustedHeader { .. })) => return Err(barrier_error),
+        result => result?,
     };
-    match result {
-        // A node answers, but the first read of a client without a stored header fails, as in a halt.
-        Err(error) if error.is_retryable() && client.get_verified_height() == 0 && has_report.await => {
-            // It verifies a header without the barrier. Later reads have that height as `min_height`, and need none.
-            client.get_recent_membership().await?;
-            let header = match read().await {
-                // The nodes may be behind, so their head does not refute a later block.
-                Err(ClientError::Proof(ProofError::AboveTrustedHeader { .. })) => return Err(error),
-                result => result?,
-            };
-            WARNING.call_once(|| {
-                print_progress!(
-                    "warning: no supermajority confirms that the listed nodes are current, so a later block may exist"
-                );
-            });
-            Ok(header)
-        }
-        result => result,
+    if !HAS_WARNED.swap(true, Ordering::Relaxed) {
+        report_stale_height(client, client.get_verified_height()).await?;
     }
+    Ok(header)
 }
 
 /// A client of the listed nodes that neither reads nor writes the stored state.

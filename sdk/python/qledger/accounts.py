@@ -25,7 +25,7 @@ class AccountReader:
     session: Session
     reader: Reader
 
-    def find_account(self, account: int) -> Account | AccountAbsence:
+    def find_account(self, account: int, *, allow_stale: bool) -> Account | AccountAbsence:
         check_integer("account", account, 32)
         held_by_url: dict[str, int | None] = {}
 
@@ -34,14 +34,14 @@ class AccountReader:
                 held_by_url[node.url] = answer.held
             return answer
 
-        answer = self.session.read_highest(fetch_account, lambda answer: answer.height)
+        answer = self.session.read_highest(fetch_account, lambda answer: answer.height, allow_stale=allow_stale)
         required_count = min(2, len(self.session.nodes.urls))
         if isinstance(answer, Account) and list(held_by_url.values()).count(answer.held) < required_count:
             return replace(answer, held=None)
         return answer
 
-    def get_account(self, account: int) -> Account:
-        if isinstance(answer := self.find_account(account), Account):
+    def get_account(self, account: int, *, allow_stale: bool) -> Account:
+        if isinstance(answer := self.find_account(account, allow_stale=allow_stale), Account):
             return answer
         evidence = f"the ledger has {answer.account_count} accounts, verified at height {answer.height}"
         raise ApiError(404, "not_found", f"account {account} does not exist: {evidence}")

@@ -60,6 +60,8 @@ class Client:
     The newest verified header is kept in `state_directory`, by default `$XDG_STATE_HOME/qledger`, so no later process
     reads an older state. `min_height` carries a height over from another machine. `trusted_header` is a block that the
     nodes' history must contain, as `qledger header` prints it.
+    A read of the current state is linearizable, or raises UnavailableError. With `allow_stale` it also works in a halt
+    or a partition, but may lack final blocks: pass the answer's height to `get_block_age_s`.
     After `fork`, the child opens its own connections on its first call.
     """
 
@@ -124,21 +126,21 @@ class Client:
         return self._components.session.get_verified_height()
 
     @limit_call
-    def get_latest_header(self) -> VerifiedHeader:
-        session = self._components.session
-        if not session.prepare_call():
-            session.read_highest(session.headers.fetch_latest_header, lambda header: header.height)
-        head = session.chain.head
-        session.state.save_head()
-        return head
+    def get_latest_header(self, *, allow_stale: bool = False) -> VerifiedHeader:
+        return self._components.session.read_head(allow_stale=allow_stale)
 
-    def get_account(self, account: int) -> Account:
+    def get_block_age_s(self, height: int) -> float:
+        """Return the time since the block at `height`, by this machine's clock."""
+        time_ms = self._components.reader.get_header(check_integer("height", height, 63)).time_ms
+        return max(0, get_clock_ms() - time_ms) / 1000
+
+    def get_account(self, account: int, *, allow_stale: bool = False) -> Account:
         """Raise ApiError with code `not_found` if a proof shows that the account does not exist."""
-        return self._components.accounts.get_account(account)
+        return self._components.accounts.get_account(account, allow_stale=allow_stale)
 
-    def list_assets(self) -> list[Asset]:
+    def list_assets(self, *, allow_stale: bool = False) -> list[Asset]:
         """Return the verified assets, by id. The list is empty until the operators have named asset 0."""
-        self.get_latest_header()
+        self.get_latest_header(allow_stale=allow_stale)
         return copy.deepcopy(self._components.chain.get_rules().assets)
 
     @property
@@ -164,7 +166,10 @@ class Client:
         """Raise ValueError under a rule version below 4 (O4). The version never falls, so 4 needs no request."""
         if (chain := self._components.chain).has_order_rules():
             return
-        self.get_latest_header()
+        self.get_latest_header(allow_stale=True)
+        if not chain.has_order_rules():
+            # The listed nodes may lack the block of the upgrade.
+            self.get_latest_header()
         if not chain.has_order_rules():
             raise ValueError(
                 f"the chain runs rule version {chain.get_rule_version()}, under which this client signs nothing; its "
@@ -271,7 +276,7 @@ class Client:
         """
         payment_id = check_integer("sender", sender, 32), parse_reference(reference)
         created_ms, lookup = find_creation_time(payment_id[1], created_at), self._components.resolver.lookup
-        self.get_latest_header()
+        self.get_latest_header(allow_stale=True)
         if created_ms is not None:
             receipt = lookup.find_evidence([Order(payment_id, CANCEL, created_ms)])[0].get_result()
             if receipt and receipt.is_result_of(payment_id):
@@ -279,16 +284,21 @@ class Client:
         return lookup.find_reference(payment_id)
 
     @limit_call
-    def get_payment_view(self, receipt: Receipt) -> PaymentView:
+    def get_payment_view(self, receipt: Receipt, *, allow_stale: bool = False) -> PaymentView:
         """Return what has become of the order of `receipt`: its state, and the amounts paid, held and returned."""
-        self.get_latest_header()
-        return self._components.views.get_view(receipt)
+        height = self.get_latest_header(allow_stale=True).height
+        view = self._components.views.get_view(receipt)
+        # Every other state is final, so only an open hold needs the read barrier.
+        if view.state == "held" and not allow_stale and self.get_latest_header().height > height:
+            return self._components.views.get_view(receipt)
+        return view
 
     @limit_call
-    def get_transaction_view(self, transaction_id: bytes) -> PaymentView:
+    def get_transaction_view(self, transaction_id: bytes, *, allow_stale: bool = False) -> PaymentView:
         """Like `get_payment_view`, by id. Raise ApiError or UnavailableError if no node has a receipt."""
         transaction_id = check_bytes("transaction_id", transaction_id, 32)
-        return self.get_payment_view(self._components.submitter.wait_for_receipt(transaction_id))
+        receipt = self._components.submitter.wait_for_receipt(transaction_id)
+        return self.get_payment_view(receipt, allow_stale=allow_stale)
 
     @limit_call
     def send_group(self, keys: Keys, group: Group) -> list[Outcome]:
@@ -307,7 +317,8 @@ class Client:
         """Return the unsigned legs. Pass them through each sender's `sign_group` to `submit_transactions`."""
         orders = group.list_orders()
         self._require_order_rules()
-        public_keys = {sender: self.get_account(sender).public_key for sender in {order.id[0] for order in orders}}
+        senders = {order.id[0] for order in orders}
+        public_keys = {sender: self.get_account(sender, allow_stale=True).public_key for sender in senders}
         return [Transaction(self.chain_id, body + bytes(64)) for body in build_group_bodies(orders, public_keys)]
 
     def sign_group(self, key: SecretKey, group: Group, prepared: Sequence[Transaction]) -> list[Transaction]:
@@ -369,13 +380,15 @@ class Client:
         except QledgerError as error:
             return build_unknown(error)
 
-    def iterate_statement(self, account: int, after_entry: int = 0) -> Iterator[StatementEntry]:
+    def iterate_statement(
+        self, account: int, after_entry: int = 0, *, allow_stale: bool = False
+    ) -> Iterator[StatementEntry]:
         """Yield every entry after `after_entry`, proved and without a gap, up to the account's proved entry count.
 
         Raise ValueError if `after_entry` is above that count.
         """
         check_integer("after_entry", after_entry, 64)
-        if after_entry > (current := self.get_account(account)).entry_count:
+        if after_entry > (current := self.get_account(account, allow_stale=allow_stale)).entry_count:
             raise ValueError(
                 f"after_entry is {after_entry}, but account {account} has only {current.entry_count} entries at height "
                 f"{current.height}"

@@ -105,7 +105,7 @@ class CutoffReader:
     def get_balance(self, account: int, height: int) -> Balance:
         """Return the account's state after the block at `height`. Both values are 0 before its opening."""
         self._wait_for_height(height)
-        current = self._accounts.get_account(account)
+        current = self._accounts.get_account(account, allow_stale=True)
         nodes, refusing_urls = self._session.nodes, set[str]()
 
         def fetch_balance(node: Node) -> Balance | None:
@@ -148,14 +148,14 @@ class CutoffReader:
         receipts = self._iterate_receipts(height, proved_height, frozenset())
         return supply - sum(receipt.supply_change for receipt in receipts if receipt.asset == asset)
 
-    def get_latest_supply(self, asset: int = 0) -> tuple[int, int]:
+    def get_latest_supply(self, asset: int = 0, *, allow_stale: bool = False) -> tuple[int, int]:
         """Return a height from the latest on, and the asset's supply at it. A member's token can read it."""
-        header = self._session.read_highest(self._session.headers.fetch_latest_header, lambda header: header.height)
+        header = self._session.read_head(allow_stale=allow_stale)
         return self._read_supply(asset, header.height)
 
     def _read_supply(self, asset: int, height: int) -> tuple[int, int]:
         if check_integer("asset", asset, 8) != 0:
-            self._session.read_highest(self._session.headers.fetch_latest_header, lambda header: header.height)
+            self._session.read_head(allow_stale=True)
             if asset >= len(self._session.chain.get_rules().assets):
                 raise ValueError(f"asset {asset} does not exist")
         proved = self._session.run_call(READ, partial(self._fetch_supply, asset, height))
@@ -198,7 +198,7 @@ class CutoffReader:
         download only the member's, and raise VerificationError unless exactly that many are proved.
         """
         self._wait_for_height(height)
-        self._session.read_highest(self._session.headers.fetch_latest_header, lambda header: header.height)
+        self._session.read_head(allow_stale=True)
         if not 1 <= check_integer("member", member, 16) <= (member_count := self._session.chain.count_members()):
             raise ValueError(f"member {member} does not exist: the chain has {member_count} members")
         balances: dict[int, Balance] = {}

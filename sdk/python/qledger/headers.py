@@ -40,8 +40,9 @@ class HeaderReader:
 
     def fetch_latest_block(self, node: Node) -> tuple[VerifiedHeader, CertifiedHeader | None]:
         """The certified header is None at the genesis."""
+        barrier_node, node = node, node.replace_min_height(node.min_height)
         try:
-            block = node.fetch_json("blocks/latest", {}, BlockView)
+            block = barrier_node.fetch_json("blocks/latest", {}, BlockView)
         except ApiError as error:
             if error.code == "height_not_reached":
                 self._check_chain_id(node)

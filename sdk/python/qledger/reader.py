@@ -158,6 +158,8 @@ class Reader:
         else:
             raise VerificationError(f"the node denies account {account} without a proof")
         node.check_min_height(view.height)
+        # Only the account needs the read barrier, not its header.
+        node = node.replace_min_height(node.min_height)
         if view.proof is None:
             return self._open_certified_account(node, account, view)
         record, accounts_root = open_proof(ACCOUNTS_TAG, ACCOUNT.size, proved_id, *decode_proof(view.proof.accounts))

@@ -89,35 +89,48 @@ class Session:
         attempt: Callable[[Node], T],
         max_timeout_s: float = math.inf,
         *,
-        is_local: bool = False,
         first_url: str | None = None,
     ) -> T:
         """Return the first verified answer, once the header that proves it is durable."""
-        deadline = self._start_call(is_local=is_local)
+        deadline = self._start_call()
         answers = run_with_deadline(deadline, self._collect_answers, kind, 1, attempt, max_timeout_s, first_url)
         (answer,) = answers.values()
         self.state.save_head()
         return answer
 
-    def read_highest(self, attempt: Callable[[Node], T], get_height: Callable[[T], int]) -> T:
-        """Like `run_call`, for a read of the current state: ask two nodes and return the higher answer."""
+    def read_highest(self, attempt: Callable[[Node], T], get_height: Callable[[T], int], *, allow_stale: bool) -> T:
+        """Like `run_call`, for a read of the current state: ask two nodes and return the higher answer.
+
+        Each waits for its read barrier, unless `allow_stale` (K33).
+        """
         deadline, fanout = self._start_call(), 2 if self.nodes.count_available() > 1 else 1
         arrival_times: dict[str, float] = {}
-        attempt = partial(record_arrival, arrival_times, attempt)
-        answers = run_with_deadline(deadline, self._collect_answers, READ, fanout, attempt)
+
+        def read_node(node: Node) -> T:
+            return record_arrival(arrival_times, attempt, replace(node, is_local=allow_stale))
+
+        answers = run_with_deadline(deadline, self._collect_answers, READ, fanout, read_node)
         self.nodes.record_heights({url: get_height(answer) for url, answer in answers.items()}, arrival_times)
         self.state.save_head()
         return max(answers.values(), key=get_height)
+
+    def read_head(self, *, allow_stale: bool) -> VerifiedHeader:
+        # A survey needs no read barrier, so it does not show that the head is current.
+        if not self.prepare_call() or not allow_stale:
+            self.read_highest(self.headers.fetch_latest_header, lambda header: header.height, allow_stale=allow_stale)
+        head = self.chain.head
+        self.state.save_head()
+        return head
 
     def ask_every_node(self, kind: RequestKind, attempt: Callable[[Node], None], is_done: Callable[[], bool]) -> None:
         """Wait until every node has answered, K4 ends the wait, or `is_done`."""
         run_with_deadline(self._start_call(), self._collect_answers, kind, MAX_FANOUT, attempt, is_done=is_done)
         self.state.save_head()
 
-    def _start_call(self, *, is_local: bool = False) -> float:
+    def _start_call(self) -> float:
         """Run `prepare_call`, and return the deadline of the call that it belongs to."""
         deadline = min(CALL_DEADLINE.get(), time.monotonic() + self.timeout_s)
-        self.prepare_call(is_local=is_local)
+        self.prepare_call()
         return deadline
 
     def _collect_answers(
@@ -146,7 +159,7 @@ class Session:
                 raise UnavailableError(f"a node answered HTTP status 404 without a proof: {error.message}") from error
             raise
 
-    def prepare_call(self, *, is_local: bool = False) -> bool:
+    def prepare_call(self) -> bool:
         """Adopt the stored head, and survey the nodes if that is due. Return whether it did survey them."""
         self.state.load_head()
         if self.has_recent_survey():
@@ -162,9 +175,9 @@ class Session:
             if not is_locked or self.has_recent_survey():
                 return False
             if self._trusted_header and self._survey_time is None:
-                self._survey_from_trusted_header(*self._trusted_header, is_local, deadline)
+                self._survey_from_trusted_header(*self._trusted_header, deadline)
             else:
-                self._survey_nodes(is_local, deadline)
+                self._survey_nodes(deadline)
             self._survey_time = time.monotonic()
             return True
         finally:
@@ -173,7 +186,7 @@ class Session:
             except RuntimeError:
                 pass
 
-    def _survey_nodes(self, is_local: bool, deadline: float, headers: Sequence[CertifiedHeader | None] = ()) -> None:
+    def _survey_nodes(self, deadline: float, headers: Sequence[CertifiedHeader | None] = ()) -> None:
         """Verify the latest header of each listed node, so that one honest node reveals every membership change.
 
         Also compare the verified `headers`, unless a proof has linked them to the head.
@@ -181,7 +194,7 @@ class Session:
         (previous_head, _), arrival_times = self.chain.get_snapshot(), dict[str, float]()
 
         def fetch_tip(node: Node) -> tuple[VerifiedHeader, CertifiedHeader | None]:
-            return record_arrival(arrival_times, self.headers.fetch_latest_block, replace(node, is_local=is_local))
+            return record_arrival(arrival_times, self.headers.fetch_latest_block, node)
 
         try:
             tips = self._collect_answers(READ, MAX_FANOUT, fetch_tip, compute_step_timeout(deadline), is_survey=True)
@@ -236,14 +249,12 @@ class Session:
             with self.state.guard_conflicts():
                 check_same_block(known, certified)
 
-    def _survey_from_trusted_header(self, height: int, block_hash: bytes, is_local: bool, deadline: float) -> None:
+    def _survey_from_trusted_header(self, height: int, block_hash: bytes, deadline: float) -> None:
         """Run the first survey. The head descends from the trusted header once either is linked to the other (K6)."""
         if self.state.has_trusted_header(height, block_hash):
-            return self._survey_nodes(is_local, deadline)
+            return self._survey_nodes(deadline)
         previous_head, _ = self.chain.get_snapshot()
-        self._survey_nodes(
-            is_local, deadline, [previous_head, self._fetch_trusted_header(height, block_hash, deadline)]
-        )
+        self._survey_nodes(deadline, [previous_head, self._fetch_trusted_header(height, block_hash, deadline)])
         if height > 0:
             # The record describes the stored head.
             self.state.save_head()

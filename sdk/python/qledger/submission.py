@@ -160,7 +160,7 @@ class Submitter:
         if row_count > MAX_INTERACTIVE_TRANSACTIONS and CALL_DEADLINE.get() == math.inf:
             self._upload_window.run_submission(partial(self._submit_bulk, signed, kind))
         elif row_count:
-            self._session.run_call(kind, partial(self._submit_to_node, signed, threading.Event()), is_local=True)
+            self._session.run_call(kind, partial(self._submit_to_node, signed, threading.Event()))
 
     def _submit_bulk(self, batch: Batch, kind: RequestKind, is_limited: bool) -> None:
         session, answered = self._session, threading.Event()
@@ -168,9 +168,9 @@ class Submitter:
             kind = RequestKind(
                 max(kind.hedge_delay_s, session.timeout_s * LIMITED_HEDGE_FRACTION), kind.transaction_count
             )
-        session.prepare_call(is_local=True)
+        session.prepare_call()
         try:
-            session.run_call(kind, partial(self._submit_to_node, batch, answered), is_local=True)
+            session.run_call(kind, partial(self._submit_to_node, batch, answered))
         except UnavailableError as error:
             if answered.is_set() or not self._is_any_node_reachable():
                 raise

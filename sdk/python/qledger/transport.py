@@ -65,7 +65,7 @@ class Node:
     call_ended: threading.Event | None = None
     # Sent with every request that names no other.
     min_height: int = 0
-    # Whether `min_height` is sent even if it is 0, which exempts a read from the barrier.
+    # Whether `min_height` is sent, even 0. Otherwise a read waits for the barrier, and `check_min_height` enforces it.
     is_local: bool = False
     # The highest `min_height` so far, which is usually the head. Answers then carry a proof for it (H4).
     known_height: int | None = None
@@ -75,7 +75,7 @@ class Node:
     is_copy: bool = False
 
     def replace_min_height(self, min_height: int) -> Self:
-        return replace(self, min_height=min_height, known_height=max(min_height, self.known_height or 0))
+        return replace(self, min_height=min_height, is_local=True, known_height=max(min_height, self.known_height or 0))
 
     def check_min_height(self, height: int) -> None:
         if height < self.min_height:
@@ -89,8 +89,9 @@ class Node:
 
     def fetch_bytes(self, path: str, query: Query, body: bytes | None = None, content_type: str = BINARY_TYPE) -> bytes:
         self.check_call_is_open()
-        query = {"min_height": self.min_height, **query} if self.min_height or self.is_local else query
+        query = {"min_height": self.min_height, **query} if self.is_local else query
         target = f"/v1/{path}?{urlencode(query)}".removesuffix("?")
+        first_height = query.get("min_height", self.min_height)
         http_status, data = self.http.send_request(
             self.url,
             target,
@@ -100,7 +101,7 @@ class Node:
             deadline=self.deadline,
             call_ended=self.call_ended,
             is_copy=self.is_copy and body is not None,
-            proved_heights="" if self.known_height is None else f"{query.get('min_height', 0)},{self.known_height}",
+            proved_heights="" if self.known_height is None else f"{first_height},{self.known_height}",
         )
         if http_status != 200:
             raise parse_api_error(http_status, data)

@@ -42,6 +42,27 @@ def test_later_and_concurrent_clients_do_not_move_backward(network: Network) -> 
             client.get_account(0)
 
 
+@pytest.mark.bug(3082)
+def test_client_with_a_head_reads_through_the_barrier(network: Network) -> None:
+    stale_handler = append_blocks(MockChain(), 1).handle_request
+    append_blocks(network.chain, 2)
+
+    def handle_partitioned(request: Request) -> object:
+        if "min_height" in request.query or request.path == "status":
+            return stale_handler(request)
+        return HttpResponse(503, b'{"error": {"code": "partitioned", "message": "too few validators answered"}}')
+
+    assert network.create_client(stale_handler).get_account(0).height == 1
+    client = network.create_client(handle_partitioned, timeout_s=SHORT_TIMEOUT_S)
+    for read in (partial(client.get_account, 0), client.get_latest_header, lambda: list(client.iterate_statement(0))):
+        with pytest.raises(UnavailableError):
+            read()
+    client = network.create_client(handle_partitioned)
+    assert client.get_account(0, allow_stale=True).height == 1
+    assert client.get_block_age_s(1) >= 0
+    assert network.create_client(handle_partitioned, network.honest_handler).get_account(0).height == 2
+
+
 def test_highest_answer_wins_over_the_first_listed_node(network: Network) -> None:
     append_blocks(network.chain, 5)
     handlers = [append_blocks(MockChain(), 1).handle_request, network.honest_handler, network.honest_handler]

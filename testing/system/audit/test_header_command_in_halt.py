@@ -14,7 +14,7 @@ def test_header_needs_no_client_state_in_a_halt():
         known_height = int(known_header.partition(":")[0])
         cluster.wait_for_blocks(1, 2)
         cluster.kill_processes(0)
-        latest = cluster.try_command("header --timeout=4", nodes=(1, 2, 3), machine="b")
+        latest = cluster.try_command("header --allow-stale --timeout=4", nodes=(1, 2, 3), machine="b")
         assert latest.returncode == 0 and "a later block may exist" in latest.stderr
         assert int(latest.stdout.partition(":")[0]) > known_height
         assert cluster.run_command(f"header {known_height} --timeout=4", nodes=(1, 2, 3), machine="c") == known_header

@@ -10,6 +10,7 @@ use qledger_types::AccountId;
 use crate::connection::{NetworkArguments, run_async};
 use crate::output::{print_json, print_line, print_progress};
 use crate::sending::format_time;
+use crate::staleness::StalenessArguments;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -22,6 +23,8 @@ pub struct Arguments {
     #[arg(long)]
     json: bool,
     #[command(flatten)]
+    staleness: StalenessArguments,
+    #[command(flatten)]
     network: NetworkArguments,
 }
 
@@ -30,17 +33,22 @@ struct Document<'a> {
     #[serde(flatten)]
     account: &'a AccountView,
     is_held_proved: bool,
+    /// Only with `--allow-stale`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    age_ms: Option<u64>,
 }
 
 pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
     let client = arguments.network.build_client(Duration::from_secs(arguments.timeout.into()))?;
-    let (account, time_ms) = run_async(async {
+    let client = arguments.staleness.configure_client(client);
+    let (account, time_ms, age_ms) = run_async(async {
         let account = client.get_account(arguments.account).await?;
         let time_ms = if account.credit.is_some() { client.get_header(account.height).await?.time_ms } else { 0 };
-        Ok((account, time_ms))
+        let age = arguments.staleness.report_age(&client, account.height).await?;
+        Ok((account, time_ms, age.map(|age| age.as_millis() as u64)))
     })?;
     if arguments.json {
-        print_json(&Document { account: &account, is_held_proved: false })?;
+        print_json(&Document { account: &account, is_held_proved: false, age_ms })?;
     } else {
         let AccountView { id, balance, entry_count, height, .. } = account;
         print_line!("account {id}: balance {balance}, entry count {entry_count}, verified at height {height}");

@@ -11,6 +11,7 @@ use qledger_types::{AccountId, AssetId, Height, MemberId};
 
 use crate::connection::{NetworkArguments, run_async};
 use crate::output::{print_json, print_line, write_stdout_bytes};
+use crate::staleness::StalenessArguments;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -59,6 +60,8 @@ pub struct ReadArguments {
     /// How long to try for each page or block, in seconds
     #[arg(long, value_name = "SECONDS", default_value_t = 60)]
     timeout: u32,
+    #[command(flatten)]
+    staleness: StalenessArguments,
     #[command(flatten)]
     network: NetworkArguments,
 }
@@ -134,10 +137,13 @@ pub fn run_command(command: Command) -> Result<ExitCode> {
             &arguments.read
         }
     };
-    let client = &read.network.build_client(Duration::from_secs(read.timeout.into()))?;
+    let client = &read.staleness.configure_client(read.network.build_client(Duration::from_secs(read.timeout.into()))?);
     let format = if read.json { ExportFormat::Json } else { ExportFormat::Csv };
     run_async(async {
         let height = resolve_height(client, read.at).await?;
+        if read.at.is_none() {
+            read.staleness.report_age(client, height).await?;
+        }
         match &command {
             Command::Height(_) => print_line!("{}", client.get_header(height).await?.height),
             Command::Balance { account, .. } => match client.get_balance_at(*account, height).await? {
@@ -151,7 +157,7 @@ pub fn run_command(command: Command) -> Result<ExitCode> {
             Command::Supply { asset, .. } => {
                 let (height, supply) = match read.at {
                     Some(_) => (height, client.get_asset_supply(*asset, height).await?),
-                    None => client.get_latest_supply(*asset).await?,
+                    None => client.with_stale_reads().get_latest_supply(*asset).await?,
                 };
                 match read.json {
                     true => print_json(&serde_json::json!({"height": height, "supply": supply}))?,

@@ -47,11 +47,7 @@ fn get_message_kind(evidence: &Evidence) -> &'static str {
 
 pub fn run_command(Command::List { output_directory, network }: Command) -> Result<ExitCode> {
     let client = network.build_client(TIMEOUT)?;
-    let (membership, proofs) = run_async(async {
-        // With a verified head, the list needs no read barrier, so it also works while a third of the stake is down.
-        client.get_recent_membership().await?;
-        Ok(client.list_evidence().await?)
-    })?;
+    let (membership, proofs) = run_async(async { Ok(client.list_evidence().await?) })?;
     for (proof, recorded_height) in &proofs {
         let state = recorded_height.map_or("not recorded yet".into(), |height| format!("recorded in block {height}"));
         print_line!("{}; {state}", describe_evidence(&membership, &proof.evidence));

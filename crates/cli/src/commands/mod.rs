@@ -52,7 +52,7 @@ pub enum Command {
     /// Pay every row of a CSV file; running it again pays nobody twice
     Pay(pay::Arguments),
     /// Find a payment by its reference; exits with 0 only if it settled
-    Payment(reference::LookupArguments),
+    Payment(reference::PaymentArguments),
     /// Decide a payment in doubt; exits with 0 only if it did not settle and now cannot
     Cancel(reference::CancelArguments),
     /// Reserve an amount, and later pay or return it

@@ -11,6 +11,7 @@ use crate::connection::{NetworkArguments, run_async};
 use crate::output::{print_line, report_output_failure};
 use crate::payment_text::{get_lookup_status, print_json_view, print_public_view};
 use crate::sending::{prepare_proof_file, save_proof};
+use crate::staleness::StalenessArguments;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -29,15 +30,19 @@ pub struct Arguments {
     #[arg(long)]
     json: bool,
     #[command(flatten)]
+    staleness: StalenessArguments,
+    #[command(flatten)]
     network: NetworkArguments,
 }
 
 pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
     let proof_file = arguments.output.as_deref().map(prepare_proof_file).transpose()?;
     let client = arguments.network.build_client(Duration::from_secs(arguments.timeout.into()))?;
+    let client = arguments.staleness.configure_client(client);
     run_async(async {
-        let (receipt, view) =
-            client.find_order_result(&client.find_receipt(&arguments.id).await?.map_err(Error::msg)?.receipt).await?;
+        let receipt = client.find_receipt(&arguments.id).await?.map_err(Error::msg)?.receipt;
+        arguments.staleness.report_age(&client, client.get_verified_height()).await?;
+        let (receipt, view) = client.find_order_result(&receipt).await?;
         if arguments.json {
             print_json_view(&receipt, &view)?;
         } else {

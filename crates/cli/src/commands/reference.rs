@@ -14,6 +14,7 @@ use crate::sending::{
     Report, ResultOptions, SenderKeys, find_outcome, mark_unknown, parse_time_ms, require_creation_time,
     require_receipt, run_until_interrupt, select_advice, wait_for_outcome,
 };
+use crate::staleness::StalenessArguments;
 
 #[derive(clap::Args)]
 pub struct LookupArguments {
@@ -28,6 +29,14 @@ pub struct LookupArguments {
     created_at_ms: Option<u64>,
     #[command(flatten)]
     result: ResultOptions,
+}
+
+#[derive(clap::Args)]
+pub struct PaymentArguments {
+    #[command(flatten)]
+    staleness: StalenessArguments,
+    #[command(flatten)]
+    lookup: LookupArguments,
 }
 
 #[derive(clap::Args)]
@@ -46,9 +55,9 @@ impl LookupArguments {
     }
 }
 
-pub fn run_lookup(arguments: LookupArguments) -> Result<ExitCode> {
+pub fn run_lookup(PaymentArguments { staleness, lookup: arguments }: PaymentArguments) -> Result<ExitCode> {
     let (report, payment) = (Report::prepare_output(&arguments.result)?, arguments.build_payment());
-    let client = arguments.result.build_client()?;
+    let client = staleness.configure_client(arguments.result.build_client()?);
     let find_result = async {
         if let Ok(order) = payment.get_order_id() {
             let outcome = client.find_outcome(&payment).await?;
@@ -66,6 +75,7 @@ pub fn run_lookup(arguments: LookupArguments) -> Result<ExitCode> {
     run_async(async {
         match client.limit_call(find_result).await? {
             TransactionOutcome::Executed(receipt) | TransactionOutcome::Cancelled(receipt) => {
+                staleness.report_age(&client, client.get_verified_height()).await?;
                 report.write_lookup(&client, &receipt).await
             }
             outcome => report.write_outcome(&client, &payment, &outcome, "Run the same command again.").await,

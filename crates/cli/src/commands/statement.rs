@@ -9,6 +9,7 @@ use qledger_types::AccountId;
 
 use crate::connection::{NetworkArguments, run_async};
 use crate::output::{print_progress, write_stdout_bytes};
+use crate::staleness::StalenessArguments;
 
 /// The API's largest page. A busy account's pages share blocks, so fewer pages mean fewer repeated downloads.
 const MAX_PAGE_ENTRIES: u64 = 50_000;
@@ -41,14 +42,19 @@ pub struct Arguments {
     #[arg(long, value_name = "SECONDS", default_value_t = 60)]
     timeout: u32,
     #[command(flatten)]
+    staleness: StalenessArguments,
+    #[command(flatten)]
     network: NetworkArguments,
 }
 
 pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
     let client = arguments.network.build_client(Duration::from_secs(arguments.timeout.into()))?;
+    let client = arguments.staleness.configure_client(client);
     run_async(async {
         // The statement ends at this state, however many entries arrive meanwhile.
         let account = client.get_account(arguments.account).await?;
+        arguments.staleness.report_age(&client, account.height).await?;
+        let client = client.with_stale_reads();
         anyhow::ensure!(
             arguments.after_entry <= account.entry_count,
             "--after-entry is {}, but account {} has only {} entries at height {}",

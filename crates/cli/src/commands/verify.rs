@@ -134,7 +134,7 @@ fn verify_expiry(network: &NetworkArguments, genesis: &Genesis, proof: &ExpiryPr
     let result = proof.verify(genesis, None);
     if result == Err(ProofError::NeedsMembership) {
         let client = network.build_client(CERTIFICATE_TIMEOUT).context(ProofError::NeedsMembership)?;
-        let latest = crate::connection::run_async(async { Ok(client.get_membership().await?) })?;
+        let latest = crate::connection::run_async(async { Ok(client.get_recent_membership().await?) })?;
         proof.verify(genesis, Some(&latest))?;
     } else {
         result?;

@@ -100,7 +100,7 @@ fn operators_commands_work_on_a_new_machine_while_the_majority_is_down() {
     let url = devnet.get_layout().get_api_url(1).unwrap();
     workspace.assert_failure(&format!("balance 1 --timeout 10 --node {url}"), 1, "above its height");
     let swap = "swap --validators 1 --to flat --operator-key devnet/operators/1.key";
-    for command in ["membership list", "evidence list", "quorum analyze", swap] {
+    for command in ["membership list --allow-stale", "evidence list", "quorum analyze", swap] {
         let _ = std::fs::remove_dir_all(workspace.get_path("state"));
         workspace.run_command(&format!("{command} --node {url}"));
     }

@@ -16,6 +16,7 @@ use crate::{
 };
 
 /// Accepts only what it can verify against its genesis and its stored head. Clones share their connections and caches.
+/// A read of the current state is linearizable, or fails (K33).
 #[derive(Clone)]
 pub struct Client {
     pub(crate) node_set: Arc<NodeSet>,
@@ -30,6 +31,7 @@ pub struct Client {
     pub(crate) hash_chain_lease: Arc<Lease>,
     pub(crate) header_locks: Arc<crate::headers::HeaderLocks>,
     pub(crate) receipt_cache: Arc<crate::fetch::ReceiptCache>,
+    pub(crate) allows_stale_reads: bool,
 }
 
 impl Client {
@@ -49,6 +51,7 @@ impl Client {
             hash_chain_lease: Arc::default(),
             header_locks: Arc::default(),
             receipt_cache: Arc::default(),
+            allows_stale_reads: false,
         })
     }
 
@@ -66,6 +69,18 @@ impl Client {
         // The block interval is not known yet, and no read depends on it.
         let node_set = NodeSet::new(chain_id, Duration::from_secs(1), urls, options.clone())?;
         Self::new(node_set.run_hedged(RequestKind::Read, fetch_genesis).await?, urls, options)
+    }
+
+    /// A clone whose reads of the current state skip the read barrier, so that they work in a halt or a partition. They
+    /// never move backward, but may lack final blocks: pass an answer's height to [`Self::get_block_age`].
+    pub fn with_stale_reads(&self) -> Self {
+        Self { allows_stale_reads: true, ..self.clone() }
+    }
+
+    /// The time since the block at `height`, by this machine's clock.
+    pub async fn get_block_age(&self, height: Height) -> Result<Duration, ClientError> {
+        let time_ms = self.get_header(height).await?.time_ms;
+        Ok(Duration::from_millis(crate::payment::get_clock_ms().saturating_sub(time_ms)))
     }
 
     pub fn get_chain_id(&self) -> Hash {
@@ -96,9 +111,10 @@ impl Client {
         self.state.get_head().height.max(self.node_set.options.min_height)
     }
 
+    /// The result is at least as high as every block that was final at the call.
     pub async fn get_latest_header(&self) -> Result<VerifiedHeader, ClientError> {
         self.limit_call(async move {
-            if !self.prepare_call().await? {
+            if !self.prepare_call().await? || !self.allows_stale_reads {
                 self.read_highest(|node| async move { Ok((self.fetch_latest_header(&node).await?.height, ())) })
                     .await?;
             }
@@ -148,7 +164,7 @@ impl Client {
     pub async fn list_evidence(&self) -> Result<(Arc<Membership>, Vec<(EvidenceProof, Option<Height>)>), ClientError> {
         let attempt = |node: RawClient| async move {
             let entries = node.get_evidence().await?.evidence;
-            let membership = self.get_membership().await?;
+            let membership = self.get_recent_membership().await?;
             let (version, chain_id) = (RECEIPT_PROOF_VERSION, self.chain_id);
             let mut proofs = Vec::new();
             for EvidenceEntry { evidence, recorded_height, .. } in entries {

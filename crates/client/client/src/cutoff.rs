@@ -73,7 +73,7 @@ impl Client {
     /// The balance and entry count after the block at `height`. Both are 0 before the account's opening.
     pub async fn get_balance_at(&self, id: AccountId, height: Height) -> Result<BalanceView, ClientError> {
         self.wait_for_height(height).await?;
-        let current = &self.get_account(id).await?;
+        let current = &self.with_stale_reads().get_account(id).await?;
         let attempt = |node| async move { self.fetch_past_balance(&node, current, height).await };
         let fallback_delay = self.get_step_timeout() / 2;
         let (balance, entry_count) =
@@ -153,7 +153,9 @@ impl Client {
     }
 
     async fn read_supply(&self, asset: AssetId, height: Height) -> Result<(Height, Amount), ClientError> {
-        if asset != 0 && self.get_membership().await?.rules.iter().all(|rules| rules.assets.len() <= asset.into()) {
+        if asset != 0
+            && self.get_recent_membership().await?.rules.iter().all(|rules| rules.assets.len() <= asset.into())
+        {
             return Err(ClientError::Config(format!("asset {asset} does not exist")));
         }
         let attempt = |node: RawClient| async move { self.fetch_supply(&node.with_min_height(height), asset).await };
@@ -224,7 +226,7 @@ impl Client {
         account_count: Option<usize>,
     ) -> Result<MemberSnapshot, ClientError> {
         self.wait_for_height(height).await?;
-        let member_count = self.get_membership().await?.rules.as_ref().map_or(0, |rules| rules.members.len());
+        let member_count = self.get_recent_membership().await?.rules.as_ref().map_or(0, |rules| rules.members.len());
         if !(1..=member_count).contains(&member.into()) {
             return Err(ClientError::Config(format!(
                 "member {member} does not exist: the chain has {member_count} members"

@@ -46,7 +46,7 @@ impl Client {
             Err(error) if error.get_code() == Some(ErrorCode::NotFound) => (0, node.get_account(0, true).await?),
             result => (id, result?),
         };
-        let height = account.height;
+        let (height, node) = (account.height, &node.with_local_reads(true));
         node.check_min_height(height)?;
         let header = self.fetch_header(node, height).await?;
         if let Some(certificate) = account.certificate.as_ref().filter(|_| proved_id == id) {

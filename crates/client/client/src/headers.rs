@@ -31,7 +31,7 @@ impl Client {
         &self,
         node: &RawClient,
     ) -> Result<(VerifiedHeader, Option<CertifiedHeader>), ClientError> {
-        let block = node.get_latest_block().await;
+        let (block, node) = (node.get_latest_block().await, &node.with_local_reads(true));
         // After a restart, the chain may be below this client's head.
         if block.as_ref().is_err_and(|error| error.get_code() == Some(ErrorCode::HeightNotReached)) {
             self.check_restarts(node).boxed().await?;

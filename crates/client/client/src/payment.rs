@@ -84,7 +84,7 @@ pub fn get_reference_time(Reference(bytes): Reference) -> Option<u64> {
     (bytes[6] >> 4 == 7 && bytes[8] >> 6 == 0b10).then(|| (u128::from_be_bytes(bytes) >> 80) as u64)
 }
 
-fn get_clock_ms() -> u64 {
+pub(crate) fn get_clock_ms() -> u64 {
     SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
 }
 
@@ -112,6 +112,10 @@ impl Client {
     pub async fn require_order_rules(&self) -> Result<(), ClientError> {
         if !self.has_current_survey() || self.get_rule_version() < ORDER_RULE_VERSION {
             Box::pin(self.get_recent_membership()).await?;
+        }
+        // The listed nodes may lack the block of the upgrade.
+        if self.get_rule_version() < ORDER_RULE_VERSION {
+            Box::pin(self.get_membership()).await?;
         }
         match self.get_rule_version() {
             ORDER_RULE_VERSION.. => Ok(()),

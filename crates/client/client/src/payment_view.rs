@@ -113,7 +113,7 @@ impl Client {
 
     /// An empty list means that the hold's slot is proved to exist at the latest height.
     async fn find_release(&self, hold: &ReceiptView) -> Result<Vec<ReceiptView>, ClientError> {
-        let (id, height) = (hold.get_payment_id(), self.get_latest_header().await?.height);
+        let id = hold.get_payment_id();
         let fetch_state = |node: RawClient, _| async move {
             if self.fetch_slots(&node, &[id]).await?[0].is_some_and(|slot| slot.amount == hold.amount.0) {
                 return Ok(vec![Some(Vec::new())]);
@@ -126,6 +126,12 @@ impl Client {
             let release = self.fetch_release(&node, id, claim).await?;
             Ok(vec![release.filter(|release| hold.locate_release(&release[0]).is_some())])
         };
+        // A release is final, so only an open hold needs the read barrier.
+        let state = self.search_nodes(&[id], |_| true, fetch_state).await?.remove(0);
+        if let Some(release) = state.filter(|release| !release.is_empty()) {
+            return Ok(release);
+        }
+        let height = self.get_latest_header().await?.height;
         self.search_nodes(&[id], |_| true, fetch_state).await?.remove(0).ok_or(ClientError::NoRelease { height })
     }
 

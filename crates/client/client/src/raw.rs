@@ -79,7 +79,7 @@ pub struct RawClient {
     pub(crate) request_timeout: Duration,
     pub(crate) transfers: Arc<Transfers>,
     min_height: Height,
-    /// Whether `min_height` is sent even if it is 0, which exempts a read from the barrier.
+    /// Whether `min_height` is sent, which exempts a read from the barrier.
     is_local: bool,
     /// The highest `min_height` so far, which is usually the caller's head. Answers then carry a proof for it (H4).
     known_height: Option<Height>,
@@ -154,9 +154,9 @@ impl RawClient {
         &self.url
     }
 
-    /// A clone that sends `min_height` with every request.
+    /// A clone that sends `min_height`, even 0, with every request. The node then answers without the read barrier.
     pub fn with_min_height(&self, min_height: Height) -> Self {
-        Self { min_height, known_height: self.known_height.max(Some(min_height)), ..self.clone() }
+        Self { min_height, is_local: true, known_height: self.known_height.max(Some(min_height)), ..self.clone() }
     }
 
     /// A clone whose binary submissions are marked as hedged copies, which an overloaded node refuses (K10).
@@ -164,8 +164,9 @@ impl RawClient {
         Self { is_copy, ..self.clone() }
     }
 
-    pub(crate) fn with_local_reads(self, is_local: bool) -> Self {
-        Self { is_local, ..self }
+    /// Without `is_local` a read waits for the barrier, and only [`Self::check_min_height`] enforces `min_height`.
+    pub(crate) fn with_local_reads(&self, is_local: bool) -> Self {
+        Self { is_local, ..self.clone() }
     }
 
     pub async fn get_status(&self) -> Result<Status, ClientError> {
@@ -420,7 +421,7 @@ impl RawClient {
 
     pub(crate) fn build_request(&self, method: Method, path: &str) -> RequestBuilder {
         let mut request = self.http.request(method, format!("{}{path}", self.url));
-        if self.min_height > 0 || self.is_local {
+        if self.is_local {
             request = request.query(&[("min_height", self.min_height)]);
         }
         if let Some(known_height) = self.known_height {

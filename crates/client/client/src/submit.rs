@@ -155,7 +155,7 @@ impl Client {
 
     /// Runs one hedged call for those of `trackers` that are open and have this `sharing`.
     pub(crate) async fn submit_trackers(&self, trackers: &[&Tracker], sharing: Sharing) -> Result<(), ClientError> {
-        self.prepare_submission().await?;
+        self.prepare_call().await?;
         let (kind, node_set) = (RequestKind::Submission { transaction_count: trackers.len() }, &self.node_set);
         // A call with a deadline has no time to wait for the window.
         if !kind.is_bulk() || has_call_deadline() {

@@ -45,7 +45,8 @@ impl Client {
         .await
     }
 
-    /// Like [`Self::run_call`], for a read of the current state: asks two nodes and returns the higher answer.
+    /// Like [`Self::run_call`], for a read of the current state: asks two nodes and returns the higher answer. Each waits
+    /// for its read barrier, unless this client allows stale reads (K33).
     pub(crate) async fn read_highest<T, F: Future<Output = Result<(Height, T), ClientError>>>(
         &self,
         attempt: impl Fn(RawClient) -> F,
@@ -54,7 +55,8 @@ impl Client {
             self.prepare_call().await?;
             let min_height = self.get_verified_height();
             let attempt = |node: RawClient| {
-                attempt(node.with_min_height(min_height)).map_ok(|(height, answer)| (height, Instant::now(), answer))
+                let node = node.with_min_height(min_height).with_local_reads(self.allows_stale_reads);
+                attempt(node).map_ok(|(height, answer)| (height, Instant::now(), answer))
             };
             let answers = self.node_set.collect_answers(RequestKind::Read, Fanout::Two, attempt).await?;
             self.node_set.record_heights(answers.iter().map(|(index, (height, time, _))| (*index, *height, *time)));
@@ -65,50 +67,26 @@ impl Client {
         .await
     }
 
-    /// Adopts the stored head, and surveys the nodes if that is due. Returns whether it did survey them.
-    pub(crate) async fn prepare_call(&self) -> Result<bool, ClientError> {
-        self.survey_if_due(false).await
-    }
-
-    /// Like [`Self::prepare_call`], but a client without a stored head skips the read barrier, which a halt can block.
-    pub(crate) async fn prepare_submission(&self) -> Result<bool, ClientError> {
-        self.survey_if_due(true).await
-    }
-
     /// A recent height, for a new body. Unlike [`Self::get_latest_header`], it never needs the read barrier.
     pub async fn get_signing_height(&self) -> Result<Height, ClientError> {
-        self.limit_call(async move {
-            if self.prepare_submission().await? {
-                return self.save_head().await.map(|()| self.state.get_head().height);
-            }
-            Ok(self.get_latest_header().await?.height)
-        })
-        .await
+        Ok(self.with_stale_reads().get_latest_header().await?.height)
     }
 
     /// The membership after the highest block of the listed nodes. Unlike [`Self::get_membership`], it never needs the
     /// read barrier, so operators can use it while a third of the stake is down.
     pub async fn get_recent_membership(&self) -> Result<Arc<Membership>, ClientError> {
-        self.limit_call(async move {
-            if !self.prepare_submission().await? {
-                let fetch_header = |node: RawClient| async move {
-                    Ok((self.fetch_latest_header(&node.with_local_reads(true)).await?.height, ()))
-                };
-                self.read_highest(fetch_header).await?;
-            }
-            self.save_head().await?;
-            Ok(Arc::clone(self.state.chain.lock().get_latest_membership()))
-        })
-        .await
+        self.with_stale_reads().get_membership().await
     }
 
     pub(crate) fn has_current_survey(&self) -> bool {
         self.last_survey.get().is_some_and(|record| record.lock().start.elapsed() < SURVEY_INTERVAL)
     }
 
-    async fn survey_if_due(&self, is_local: bool) -> Result<bool, ClientError> {
+    /// Adopts the stored head, and surveys the nodes if that is due. Returns whether it did survey them. A survey needs
+    /// no read barrier, so it does not show that the head is current.
+    pub(crate) async fn prepare_call(&self) -> Result<bool, ClientError> {
         self.load_head().await?;
-        let has_surveyed = self.last_survey.get().is_none() && Box::pin(self.wait_for_first_survey(is_local)).await?;
+        let has_surveyed = self.last_survey.get().is_none() && Box::pin(self.wait_for_first_survey()).await?;
         let last_survey = self.last_survey.get().expect("the first survey has succeeded");
         {
             let mut last_survey = last_survey.lock();
@@ -116,26 +94,26 @@ impl Client {
             if age < SURVEY_INTERVAL {
                 if age + SURVEY_LEAD_TIME >= SURVEY_INTERVAL && !last_survey.has_background_successor {
                     last_survey.has_background_successor = true;
-                    self.start_background_survey(is_local);
+                    self.start_background_survey();
                 }
                 return Ok(has_surveyed);
             }
         }
         let Ok(_guard) = self.survey_lease.try_acquire(SURVEY_INTERVAL) else { return Ok(has_surveyed) };
         // A survey that fails or is cancelled stays due.
-        Box::pin(self.survey_nodes(is_local, Vec::new())).await?;
+        Box::pin(self.survey_nodes(Vec::new())).await?;
         *last_survey.lock() = SurveyRecord::new();
         Ok(true)
     }
 
     /// Every call waits for the first survey, but a later one delays only the call that runs it. Returns whether this
     /// call ran it.
-    async fn wait_for_first_survey(&self, is_local: bool) -> Result<bool, ClientError> {
+    async fn wait_for_first_survey(&self) -> Result<bool, ClientError> {
         let ClientOptions { timeout, stall_timeout, trusted_header, .. } = self.node_set.options;
         let run_survey = async {
             match trusted_header {
-                Some(trusted) => self.survey_from_trusted_header(trusted, is_local).boxed().await?,
-                None => Box::pin(self.survey_nodes(is_local, Vec::new())).await?,
+                Some(trusted) => self.survey_from_trusted_header(trusted).boxed().await?,
+                None => Box::pin(self.survey_nodes(Vec::new())).await?,
             }
             self.last_survey.get_or_init(|| SurveyRecord::new().into());
             Ok(true)
@@ -148,12 +126,10 @@ impl Client {
     }
 
     /// After a failure, a call runs the survey when it is due. A conflict fails every later call at once.
-    fn start_background_survey(&self, is_local: bool) {
+    fn start_background_survey(&self) {
         let (client, record) = (self.clone(), SurveyRecord::new());
         tokio::spawn(async move {
-            if let (Ok(()), Some(last_survey)) =
-                (client.survey_nodes(is_local, Vec::new()).await, client.last_survey.get())
-            {
+            if let (Ok(()), Some(last_survey)) = (client.survey_nodes(Vec::new()).await, client.last_survey.get()) {
                 *last_survey.lock() = record;
             }
         });
@@ -161,10 +137,10 @@ impl Client {
 
     /// Verifies the latest header of each listed node, so that one honest node reveals every membership change.
     /// It also compares the verified `headers`, unless a proof has linked them to the head.
-    async fn survey_nodes(&self, is_local: bool, mut headers: Vec<CertifiedHeader>) -> Result<(), ClientError> {
+    async fn survey_nodes(&self, mut headers: Vec<CertifiedHeader>) -> Result<(), ClientError> {
         let (min_height, previous_head) = (self.get_verified_height(), self.state.chain.lock().get_certified_head());
         let attempt = |node: RawClient| async move {
-            let latest = self.fetch_latest_block(&node.with_min_height(min_height).with_local_reads(is_local)).await?;
+            let latest = self.fetch_latest_block(&node.with_min_height(min_height)).await?;
             Ok((latest, Instant::now()))
         };
         let answers = match self.node_set.collect_answers(RequestKind::Read, Fanout::Survey, attempt).await {
@@ -258,13 +234,13 @@ impl Client {
     }
 
     /// Runs the first survey. The head descends from `trusted` once either has been linked to the other (K6).
-    async fn survey_from_trusted_header(&self, trusted: TrustedHeader, is_local: bool) -> Result<(), ClientError> {
+    async fn survey_from_trusted_header(&self, trusted: TrustedHeader) -> Result<(), ClientError> {
         if self.state.has_trusted_header(trusted) {
-            return self.survey_nodes(is_local, Vec::new()).boxed().await;
+            return self.survey_nodes(Vec::new()).boxed().await;
         }
         let previous_head = self.state.chain.lock().get_certified_head().map(Arc::unwrap_or_clone);
         let trusted_block = self.fetch_trusted_header(trusted).boxed().await?;
-        self.survey_nodes(is_local, previous_head.into_iter().chain(trusted_block).collect()).boxed().await?;
+        self.survey_nodes(previous_head.into_iter().chain(trusted_block).collect()).boxed().await?;
         if trusted.height > 0 {
             // The record describes the stored head.
             self.save_head().await?;

@@ -117,7 +117,9 @@ async fn index_page(gateway: &Gateway, account: &Account) -> Result<bool> {
     let (mut entry_count, mut height) = (view.entry_count, view.height);
     let mut page_end = None;
     if indexed_entry < entry_count {
-        let page = gateway.client.get_statement(id, indexed_entry.max(start_after_entry), PAGE_ENTRY_COUNT).await?;
+        // The head is at least as high as `view`, so a second read barrier would add nothing.
+        let client = gateway.client.with_stale_reads();
+        let page = client.get_statement(id, indexed_entry.max(start_after_entry), PAGE_ENTRY_COUNT).await?;
         (entry_count, height) = (page.entry_count, page.height);
         page_end = page.entries.last().map(|entry| (entry.entry, entry.height - 1));
         let credits = page.entries.iter().filter(|entry| entry.direction == Direction::Credit);

@@ -103,7 +103,7 @@ async fn find_network_block(
     anchor: &mut Anchor,
 ) -> Result<Option<TrustedHeader>> {
     let stored_height = source.find_last_height()?.unwrap_or(0);
-    let latest = read_with_halt_fallback(client, async || client.get_latest_header().await).await?;
+    let latest = read_with_halt_fallback(client, async |client| client.get_latest_header().await).await?;
     let max_height = anchor.gap_height.map_or(stored_height, |height| height - 1).min(latest.height);
     let start_height = if anchor.starts_at_max_height { max_height } else { last_height.min(max_height) };
     let (mut height, mut step) = (start_height, SEGMENT_HEIGHTS);

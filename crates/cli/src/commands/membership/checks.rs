@@ -14,7 +14,8 @@ const NO_ANSWER: &str = "cannot check the change against the network; --offline 
 /// Checks the account that `action` names, with a verified read.
 pub fn check_account(network: &NetworkArguments, action: &ChangeAction) -> Result<()> {
     let Some(authority) = Authority::from_action(action) else { return Ok(()) };
-    let client = network.build_client(TIMEOUT)?;
+    // Operators prepare changes during a halt too, and `submit` repeats the check.
+    let client = network.build_client(TIMEOUT)?.with_stale_reads();
     run_async(async {
         match client.get_account(authority.account).await {
             Err(ClientError::NoAccount { id, .. }) => Err(AdmissionError::AbsentAccount(id).into()),

@@ -31,6 +31,7 @@ use super::key::parse_public_key;
 use super::quorum::{PolicyArguments, format_policy, print_analysis};
 use crate::connection::{NetworkArguments, run_async};
 use crate::output::{format_share, print_json, print_line, print_progress};
+use crate::staleness::{StalenessArguments, report_stale_height};
 
 const TIMEOUT: Duration = Duration::from_secs(30);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
@@ -41,6 +42,8 @@ pub enum Command {
     List {
         #[arg(long)]
         json: bool,
+        #[command(flatten)]
+        staleness: StalenessArguments,
         #[command(flatten)]
         network: NetworkArguments,
     },
@@ -169,9 +172,9 @@ pub enum Proposal {
 
 pub fn run_command(command: Command) -> Result<ExitCode> {
     match command {
-        Command::List { json: true, network } => print_json(&fetch_membership(&network)?.1)?,
-        Command::List { json: false, network } => {
-            let (_, membership) = fetch_membership(&network)?;
+        Command::List { json: true, staleness, network } => print_json(&read_listed_membership(&network, &staleness)?)?,
+        Command::List { json: false, staleness, network } => {
+            let membership = read_listed_membership(&network, &staleness)?;
             print_membership(&membership);
             print_staged_actions(&network, &membership)?;
             print_consensus_version(&network)?;
@@ -187,12 +190,20 @@ pub fn run_command(command: Command) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
+fn read_listed_membership(network: &NetworkArguments, staleness: &StalenessArguments) -> Result<Arc<Membership>> {
+    let client = staleness.configure_client(network.build_client(TIMEOUT)?);
+    run_async(async {
+        let membership = client.get_membership().await?;
+        staleness.report_age(&client, client.get_verified_height()).await.map(|_| membership)
+    })
+}
+
 fn fetch_membership(network: &NetworkArguments) -> Result<(Genesis, Arc<Membership>)> {
     let (client, nodes) = (network.build_client(TIMEOUT)?, network.build_raw_clients()?);
     Ok((client.get_genesis().clone(), run_async(fetch_current_membership(&client, &nodes))?))
 }
 
-/// Includes every change that was final at the call, unless no listed node passes the read barrier.
+/// Includes every change that was final at the call, or warns that no listed node passes the read barrier.
 pub async fn fetch_current_membership(client: &Client, nodes: &[RawClient]) -> Result<Arc<Membership>> {
     let (mut membership, barrier_height) =
         tokio::try_join!(client.get_recent_membership(), async { Ok(fetch_barrier_height(nodes).await) })?;
@@ -200,6 +211,9 @@ pub async fn fetch_current_membership(client: &Client, nodes: &[RawClient]) -> R
         // `height` is unverified, so a missing header must not fail the command.
         let _ = tokio::time::timeout(STATUS_TIMEOUT, client.get_header(height)).await;
         membership = client.get_recent_membership().await?;
+    }
+    if barrier_height.is_none() {
+        report_stale_height(client, client.get_verified_height()).await?;
     }
     Ok(membership)
 }

@@ -8,6 +8,7 @@ use axum::extract::Request;
 use axum::http::StatusCode;
 use axum::middleware::Next;
 use axum::response::IntoResponse;
+use futures_util::FutureExt;
 use qledger_client::{Client, ClientError, ClientOptions, RawClient, StateLocation};
 use qledger_types::{CertifiedHeader, Genesis};
 use tempfile::TempDir;
@@ -177,4 +178,55 @@ async fn test_bug_1129_call_after_a_failed_survey_hides_no_fork() {
     assert_eq!(later_client.get_verified_height(), 2);
     let result = later_client.get_account(1).await;
     assert!(matches!(result, Err(ClientError::Conflict(_))), "{result:?}");
+}
+
+#[tokio::test]
+async fn test_bug_3082_client_with_a_head_reads_through_the_barrier() {
+    let (current, partitioned) = (TestNode::new(), TestNode::new());
+    let (current_api, partitioned_api) = (current.serve_api().await, partitioned.serve_api().await);
+    partitioned.finalize_empty_blocks(1).await;
+    current.finalize_empty_blocks(2).await;
+    let directory = TempDir::new().unwrap();
+    let open = |apis: &[&RawClient], timeout| open_client(&current, apis, &directory, timeout).unwrap();
+    assert_eq!(open(&[&partitioned_api], LONG_WAIT).get_account(1).await.unwrap().height, 1);
+    *partitioned.barrier_result.lock() = Err("too few validators answered".into());
+
+    let client = open(&[&partitioned_api], Duration::from_secs(1));
+    let errors = tokio::join!(
+        client.get_account(1).map(Result::err),
+        client.get_latest_header().map(Result::err),
+        client.get_membership().map(Result::err),
+        client.get_statement(1, 0, 1).map(Result::err),
+        client.get_latest_supply(0).map(Result::err),
+    );
+    assert!(<[_; 5]>::from(errors.clone()).iter().all(Option::is_some), "{errors:?}");
+
+    let client = open(&[&partitioned_api], LONG_WAIT);
+    assert_eq!(client.with_stale_reads().get_account(1).await.unwrap().height, 1);
+    assert_eq!(client.get_balance_at(1, 1).await.unwrap().height, 1);
+    client.get_block_age(1).await.unwrap();
+    assert_eq!(open(&[&partitioned_api, &current_api], LONG_WAIT).get_account(1).await.unwrap().height, 2);
+}
+
+#[tokio::test]
+async fn test_bug_3082_refused_barrier_is_repeated() {
+    let node = TestNode::new();
+    node.finalize_empty_blocks(1).await;
+    let (api, proxied_node) = (node.serve_api().await, Arc::clone(&node));
+    let end_partition = move |request: Request, next: Next| {
+        let node = Arc::clone(&proxied_node);
+        async move {
+            let response = next.run(request).await;
+            if response.status() == StatusCode::SERVICE_UNAVAILABLE {
+                node.finalize_empty_blocks(1).await;
+                *node.barrier_result.lock() = Ok(2);
+            }
+            response
+        }
+    };
+    let proxy = serve_router(build_proxy(&api, |_, _| {}).layer(axum::middleware::from_fn(end_partition))).await;
+    let client = node.build_client(&[&proxy], LONG_WAIT);
+    assert_eq!(client.get_account(1).await.unwrap().height, 1);
+    *node.barrier_result.lock() = Err("too few validators answered".into());
+    assert!(client.get_account(1).await.unwrap().height >= 2);
 }

@@ -91,7 +91,8 @@ async fn check_roots(run: &Run, report: &mut CheckReport) -> Option<Client> {
         blocks.iter().map(|(node_index, ..)| run.get_nodes().get_node(*node_index).get_url().to_owned()).collect();
     let verify_header = async {
         anyhow::ensure!(!urls.is_empty(), "no node answered");
-        let client = build_client(&run.target, &run.options, &urls, BALANCE_TIMEOUT)?;
+        // The balances must only be from `height` or later.
+        let client = build_client(&run.target, &run.options, &urls, BALANCE_TIMEOUT)?.with_stale_reads();
         Ok((client.get_header(height).await?, client))
     };
     let record_failure = |error| report.incomplete.push(format!("cannot verify block {height}: {error}"));

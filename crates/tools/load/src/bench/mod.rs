@@ -227,12 +227,12 @@ impl Bench {
         let payment_client = build_client(&target, &options, &target.urls, timeout)?;
         let mut client = payment_client.clone();
         if options.is_single {
-            runtime.block_on(payment_client.get_latest_header()).context("cannot learn the height")?;
+            runtime.block_on(payment_client.get_signing_height()).context("cannot learn the height")?;
             let follower_options = BenchOptions { state: StateLocation::Memory, ..options.clone() };
             client = build_client(&target, &follower_options, &target.urls, timeout)?;
         }
         let first_height = runtime.block_on(client.get_latest_header()).context("cannot learn the height")?.height;
-        let membership = runtime.block_on(client.get_membership()).context("cannot learn the rules")?;
+        let membership = runtime.block_on(client.get_recent_membership()).context("cannot learn the rules")?;
         let min_created_ms = runtime.block_on(client.select_creation_time())?;
         let run = Arc::new(Run {
             min_created_ms,
