@@ -39,9 +39,16 @@ MANY_ACCOUNTS = [1, *range(30_000_000, 30_001_023)]
 
 @pytest.fixture(scope="module")
 def devnet(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Devnet]:
-    # Generated requests wait for arbitrary heights and ids.
+    with run_devnet(tmp_path_factory.mktemp("devnet"), "--block-interval-ms=300") as devnet:
+        devnet.open_funded_account()
+        yield devnet
+
+
+@pytest.fixture
+def short_wait_devnet(tmp_path: Path) -> Iterator[Devnet]:
+    """Generated requests wait for arbitrary heights and ids. These limits also bound each read barrier."""
     settings = ["--set=api.limits.min_height_timeout_ms=200", "--set=api.limits.max_wait_ms=500"]
-    with run_devnet(tmp_path_factory.mktemp("devnet"), "--block-interval-ms=300", *settings) as devnet:
+    with run_devnet(tmp_path / "net", "--block-interval-ms=300", *settings) as devnet:
         devnet.open_funded_account()
         yield devnet
 
@@ -132,9 +139,9 @@ def test_openapi_document_is_valid(devnet: Devnet) -> None:
     openapi_spec_validator.validate(fetch_path(devnet.urls[0], "/v1/openapi.json").json())
 
 
-def test_api_passes_schemathesis(devnet: Devnet, tmp_path: Path) -> None:
+def test_api_passes_schemathesis(short_wait_devnet: Devnet, tmp_path: Path) -> None:
     program, config_path = Path(sys.executable).with_name("schemathesis"), Path(__file__).with_name("schemathesis.toml")
-    command = [str(program), f"--config-file={config_path}", "run", f"{devnet.urls[0]}/v1/openapi.json"]
+    command = [str(program), f"--config-file={config_path}", "run", f"{short_wait_devnet.urls[0]}/v1/openapi.json"]
     # A stream's response never ends.
     command += ["--exclude-path=/v1/stream", "--max-examples=15", "--generation-deterministic", "--workers=1"]
     subprocess.run(command, cwd=tmp_path, check=True)

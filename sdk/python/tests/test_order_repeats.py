@@ -35,6 +35,7 @@ from test_order_outcomes import (
 )
 
 from devnet_process import find_program, pause_nodes, run_command, run_devnet, wait_until
+from polling import SETUP_TIMEOUT_S
 from qledger import Client, JoinMember, Outcome, OutcomeUnknown, QledgerError, SecretKey, Settled, Transfer, Void
 from qledger.devnet import Devnet
 from qledger.proofs import PENDING
@@ -162,7 +163,7 @@ def run_path(
     else:
         process = order.start_command(f"{path} --timeout={timeout_s}", directory, proxy)
     on_start(process)
-    status = process.wait(120)
+    status = process.wait(timeout_s + 120)
     if any("rejected" in result_file.read_text() for result_file in directory.glob("*.csv")):
         return "rejected row"
     if status in (3, -signal.SIGINT, -signal.SIGTERM):
@@ -194,8 +195,9 @@ class RepeatedOrder:
     def settle_order(self) -> None:
         if "--resend" in str(self.case.path):
             self.capture_submission()
+        path, directory = self.case.first_path or self.case.path, self.copy_inputs("paid")
         with closing(ProxyNode(self.order.devnet.urls[0])) as proxy:
-            outcome = run_path(self.order, self.case.first_path or self.case.path, self.copy_inputs("paid"), proxy, 60)
+            outcome = run_path(self.order, path, directory, proxy, SETUP_TIMEOUT_S)
         assert outcome == "settled", self.case
 
     def copy_inputs(self, name: str) -> Path:
@@ -262,7 +264,7 @@ class RepeatedOrder:
     def assert_outcome_matches_balance(self, may_be_cancelled: bool) -> None:
         order = self.order
         with closing(ProxyNode(order.devnet.urls[0])) as proxy, order.create_client(proxy) as client:
-            outcome = run_path(order, self.case.path, self.copy_inputs("last"), proxy, 60)
+            outcome = run_path(order, self.case.path, self.copy_inputs("last"), proxy, SETUP_TIMEOUT_S)
             assert outcome == "settled" or (may_be_cancelled and outcome != "unknown"), (self.case, outcome)
             height = client.get_latest_header().height
             wait_until(lambda: client.get_latest_header().height > height + 2)

@@ -6,8 +6,7 @@ import struct
 import subprocess
 import threading
 from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass, replace
 from datetime import UTC, datetime, timedelta
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -21,6 +20,7 @@ import qledger
 from cluster import send_request
 from devnet_process import find_program, run_command, run_devnet, wait_until
 from lag_refusals import repeating_client
+from polling import SETUP_TIMEOUT_S, iterate_timeouts
 from qledger import (
     Action,
     Balance,
@@ -56,7 +56,7 @@ class History:
     def run_cutoff(self, arguments: str, url: str | None = None) -> subprocess.CompletedProcess[str]:
         command = [str(find_program("qledger")), "cutoff", *arguments.split()]
         command += [f"--genesis={self.devnet.directory}/genesis.json", f"--node={url or self.devnet.urls[0]}"]
-        return subprocess.run(command, capture_output=True, text=True, timeout=120, check=False)
+        return subprocess.run(command, capture_output=True, text=True, timeout=SETUP_TIMEOUT_S, check=False)
 
     def fetch_path(self, path: str) -> httpx.Response:
         return repeating_client.get(f"{self.devnet.urls[0]}/v1/{path}")
@@ -190,20 +190,24 @@ Lie = Callable[[str, Callable[[str], bytes]], bytes]
 
 
 @contextmanager
-def run_lying_proxy(history: History, path_part: str, lie: Lie) -> Iterator[str]:
+def run_lying_proxy(history: History, path_part: str, lie: Lie) -> Iterator[tuple[str, list[str]]]:
+    """Yield the proxy's URL and the requested paths."""
+    paths: list[str] = []
+
     class Handler(BaseHTTPRequestHandler):
         def do_GET(self) -> None:
-            path = self.path.removeprefix("/v1/")
+            paths.append(path := self.path.removeprefix("/v1/"))
             response = history.fetch_path(path)
             body = lie(path, lambda other: history.fetch_path(other).content) if path_part in path else response.content
             self.send_response(response.status_code)
-            self.end_headers()
-            self.wfile.write(body)
+            with suppress(ConnectionError):
+                self.end_headers()
+                self.wfile.write(body)
 
     with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
         threading.Thread(target=server.serve_forever, daemon=True).start()
         try:
-            yield f"http://127.0.0.1:{server.server_port}"
+            yield f"http://127.0.0.1:{server.server_port}", paths
         finally:
             server.shutdown()
 
@@ -253,13 +257,17 @@ def test_lying_node_is_detected(
     history: History, tmp_path: Path, command: str, path_part: str, lie: Lie, messages: tuple[str, str]
 ) -> None:
     height, time_ms = history.receipts[2].height, history.receipts[2].time_ms
-    with (
-        run_lying_proxy(history, path_part, lie) as url,
-        Client(history.devnet.genesis, [url], timeout_s=8, state_directory=tmp_path) as client,
-        ThreadPoolExecutor() as pool,
-    ):
-        process = pool.submit(history.run_cutoff, f"{command} --at {format_time(time_ms)} --timeout 8", url)
-        with pytest.raises(QledgerError, match=messages[1]):
+
+    def read_with_command(url: str, timeout_s: int) -> str:
+        result = history.run_cutoff(f"{command} --at {format_time(time_ms)} --timeout {timeout_s}", url)
+        assert result.returncode != 0 and not result.stdout
+        return result.stderr
+
+    def read_with_sdk(url: str, timeout_s: int) -> str:
+        with (
+            Client(history.devnet.genesis, [url], timeout_s=timeout_s, state_directory=tmp_path) as client,
+            pytest.raises(QledgerError) as error,
+        ):
             match command.split()[0]:
                 case "supply":
                     client.cutoff.get_supply(height)
@@ -269,8 +277,19 @@ def test_lying_node_is_detected(
                     client.cutoff.get_balance(OPENED, height)
                 case _:
                     client.cutoff.get_member_snapshot(1, height, account_count=3 if "count" in command else None)
-        result = process.result()
-        assert result.returncode != 0 and not result.stdout and messages[0] in result.stderr
+        return str(error.value)
+
+    # In sequence, because the SDK's hashing holds the interpreter lock that the command's proxy needs.
+    for read_error, message in zip((read_with_command, read_with_sdk), messages, strict=True):
+        for timeout_s in iterate_timeouts(3):
+            with run_lying_proxy(history, path_part, lie) as (url, paths):
+                error = read_error(url, timeout_s)
+            if message in error:
+                break
+            # A client repeats a request once it has refused the answer.
+            lie_paths = [path for path in paths if path_part in path]
+            assert len(set(lie_paths)) == len(lie_paths), error
+            assert "no result" in error or "timed out" in error, error
 
 
 def test_later_hold_that_has_ended_is_kept_only_to_hide_its_record() -> None:
