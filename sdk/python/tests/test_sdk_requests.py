@@ -56,7 +56,7 @@ def test_client_works_after_fork(devnet: Devnet) -> None:
     def send_payment() -> None:
         assert isinstance(client.send_payment(key, Payment(account, generate_reference(), Transfer(1, 1))), Settled)
 
-    with Client(devnet.genesis, devnet.urls, timeout_s=10) as client:
+    with Client(devnet.genesis, devnet.urls) as client:
         send_payment()
         children = [multiprocessing.get_context("fork").Process(target=send_payment) for _ in range(3)]
         for child in children:

@@ -50,8 +50,10 @@ def test_highest_answer_wins_over_the_first_listed_node(network: Network) -> Non
 
 def test_racing_clients_never_lower_the_stored_header(network: Network) -> None:
     clients = [
-        network.create_client(append_blocks(MockChain(), height).handle_request, timeout_s=3) for height in range(1, 9)
+        network.create_client(append_blocks(MockChain(), height).handle_request, timeout_s=3) for height in range(1, 8)
     ]
+    # Only a client whose node is below the stored header times out.
+    clients.append(network.create_client(append_blocks(MockChain(), 8).handle_request))
     with ThreadPoolExecutor(len(clients)) as pool:
         futures = [pool.submit(client.get_latest_header) for client in clients]
     assert futures[-1].result().height == network.create_client(network.honest_handler).verified_height == 8
@@ -187,7 +189,7 @@ def test_stream_from_before_fork_fails_at_once(network: Network) -> None:
             next(events)
 
     append_blocks(network.chain, 2)
-    events = network.create_client(network.honest_handler, timeout_s=3).stream_receipts(cursor=Cursor(1))
+    events = network.create_client(network.honest_handler).stream_receipts(cursor=Cursor(1))
     assert next(events) == BlockEnd(1)
     child = multiprocessing.get_context("fork").Process(target=read_stream)
     child.start()
@@ -222,7 +224,7 @@ def test_lock_of_an_earlier_release_fails_no_call(network: Network) -> None:
 def test_new_headers_do_not_evict_the_hash_chain(network: Network, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr("qledger.chain.MAX_CACHED_HEADERS", 8)
     append_blocks(network.chain, 40).rotate_keys()
-    client = network.create_client(append_blocks(network.chain, 20).handle_request, timeout_s=10)
+    client = network.create_client(append_blocks(network.chain, 20).handle_request)
     for first_height in (42, 1, 1):
         events = client.stream_receipts(cursor=Cursor(first_height))
         assert [next(events) for _ in range(20)][-1] == BlockEnd(first_height + 19)
@@ -330,7 +332,7 @@ def test_outage_hides_no_branch_that_has_retired_the_stored_head(network: Networ
         return outage if request.path == "blocks/1" else forked_chain.handle_request(request)
 
     with pytest.raises(ConflictError):
-        network.create_client(handle_request, trusted_header=trusted_header, timeout_s=3).get_account(0)
+        network.create_client(handle_request, trusted_header=trusted_header).get_account(0)
 
 
 def test_head_of_former_keys_decides_nothing_while_a_transition_lacks_its_proof(network: Network) -> None:

@@ -38,6 +38,7 @@ def test_slow_proofs_do_not_extend_the_timeout():
 
 
 @pytest.mark.bug(516)
+@pytest.mark.timed
 def test_claimed_receipt_in_a_pruned_block_fails_no_batch():
     def claim_receipt(path, body, forward):
         if not body.startswith((b"QLTX", b"QLOR")):

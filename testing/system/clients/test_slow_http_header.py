@@ -21,6 +21,7 @@ def send_slow_header():
 
 
 @pytest.mark.bug(514)
+@pytest.mark.timed
 def test_slow_header_delays_no_payment():
     def handle_request(path, body, forward):
         if re.match(r"/v1/blocks/\d+(\?|$)", path):

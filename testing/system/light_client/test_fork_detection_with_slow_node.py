@@ -93,6 +93,7 @@ def test_node_that_stalls_the_comparison_fails_no_read(cluster, client_kind):
 
 
 @pytest.mark.bug(1086)
+@pytest.mark.timed
 def test_slow_node_fails_no_repeated_post(cluster):
     reference = generate_reference()
     cluster.run_command(f"hold create --from=3 --to=2 --amount=5 --reference={reference}")
@@ -122,6 +123,7 @@ def test_lookup_does_not_await_a_node_that_was_overdue_in_the_survey(cluster):
 
 @pytest.mark.bug(1086)
 @pytest.mark.parametrize("client_kind", ["command", "sdk"])
+@pytest.mark.timed
 def test_slow_node_fails_no_payment_with_a_short_timeout(cluster, client_kind):
     def check_payment(last_node, timeout_s):
         nodes, machine = [0, 1, 2, last_node], generate_reference().hex

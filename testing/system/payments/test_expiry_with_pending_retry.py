@@ -7,6 +7,7 @@ import pytest
 
 from cluster import Cluster
 from cluster_clients import open_account, store_signed_transfer, wait_for_expiry
+from polling import SETUP_TIMEOUT_S
 from proxies import is_submission, start_http_proxy
 from qledger import generate_reference
 from regression import check_regression
@@ -22,11 +23,11 @@ def test_expiry_is_reported_only_if_no_retry_can_settle(has_expired):
         cluster.start_network()
         sender, balances = open_account(cluster), {account: cluster.get_balance(account) for account in (2, 3)}
         key, group_reference = f"--key={sender.key_path.name}", f"--reference={generate_reference()}"
-        order = f"transfer --from={sender.id} --to=2 --amount=500 {key} --reference={generate_reference()} --timeout=2"
+        order = f"transfer --from={sender.id} --to=2 --amount=500 {key} --reference={generate_reference()}"
         dropping_url = start_http_proxy(
             cluster, lambda path, body, forward: None if is_submission(path, body) else forward(0)
         )
-        stored_path = store_signed_transfer(cluster, order, dropping_url)
+        stored_path = store_signed_transfer(cluster, f"{order} --timeout=2", dropping_url)
         (cluster.directory / "legs.csv").write_text(f"from,to,amount\n{sender.id},3,500\n")
 
         def prepare_group(name):
@@ -40,8 +41,9 @@ def test_expiry_is_reported_only_if_no_retry_can_settle(has_expired):
         cluster.signal_processes(signal.SIGSTOP, 2, 3)
         time.sleep(1)
         # A retry has the creation time of its order, so it is pending only if that order has not expired.
-        for command_line in (order, "group submit second.json --timeout=2"):
-            cluster.run_command(command_line, expected_status=1 if has_expired else 3)
+        for command_line in (order, "group submit second.json"):
+            timeout_s, status = (SETUP_TIMEOUT_S, 1) if has_expired else (2, 3)
+            cluster.run_command(f"{command_line} --timeout={timeout_s}", expected_status=status)
         time.sleep(0 if has_expired else lifetime_s)
         results = {
             2: cluster.try_command("transfer --timeout=5 --resend", stored_path),

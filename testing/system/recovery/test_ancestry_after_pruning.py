@@ -72,6 +72,7 @@ def start_recording_proxy(cluster, paths):
 
 @parametrize_clients
 @pytest.mark.parametrize("fault", ["lagging node", "slow node", "archive outage"])
+@pytest.mark.timed
 def test_idle_client_with_a_pruned_trusted_header_reads(pruned_chain, client_kind, fault):
     cluster, trusted_header = pruned_chain
     machine, nodes, timeout_s = copy_first_state(cluster), [0, LAGGING_NODE], 2
