@@ -1,0 +1,40 @@
+"""A spare or a validator that could not vote does not report that it is ready (G16, C34)."""
+
+import pytest
+
+from cluster import Cluster
+from cluster_failover import NodePair
+from polling import poll_until, wait_for_value
+from process_faults import build_fixed_clock_environment
+from regression import check_regression, mark_known_bug
+
+FAILING_GUARD_SETTINGS = {"guard.path": "/bin/false"}
+
+
+@pytest.mark.bug(3303)
+@mark_known_bug(3303)
+@pytest.mark.parametrize("fault", ["clock", "guard"])
+def test_spare_that_could_not_vote_is_not_ready(fault: str) -> None:
+    with Cluster(account_count=16) as cluster:
+        pair = NodePair(cluster)
+        cluster.configure_nodes(FAILING_GUARD_SETTINGS if fault == "guard" else {}, pair.spare)
+        cluster.start_network()
+        cluster.start_nodes(pair.spare, environment=build_fixed_clock_environment("-60s") if fault == "clock" else {})
+        cluster.wait_for_blocks(pair.spare, 20)
+        is_ready = poll_until(lambda: cluster.get_metric(pair.spare, "spare_ready") == 1, 10)
+        with check_regression():
+            assert not is_ready
+
+
+@pytest.mark.bug(3303)
+@mark_known_bug(3303)
+def test_validator_whose_block_guard_fails_is_not_ready() -> None:
+    with Cluster(account_count=16) as cluster:
+        validator = NodePair(cluster, 3).primary
+        cluster.configure_nodes(FAILING_GUARD_SETTINGS, validator)
+        cluster.start_nodes(*cluster.indexes)
+        wait_for_value(lambda: "the block guard gave no verdict" in cluster.read_log(validator))
+        cluster.wait_for_blocks(validator, 10)
+        is_ready = poll_until(lambda: cluster.is_ready(validator), 10)
+        with check_regression():
+            assert not is_ready
