@@ -50,7 +50,7 @@ async fn test_bug_3041_backfill_fetches_200_blocks_per_second_from_one_peer_at_a
     let chain = TestChain::with_seed(BLOCK_COUNT, SMALL_BLOCK_SEED);
     let source = chain.open_ledger(0).await;
     for (height, entry) in (1..).zip(&chain.entries) {
-        entry.batches.iter().for_each(|batch| _ = source.store_batch(Arc::clone(batch)));
+        entry.batches.iter().for_each(|batch| source.store_batch(Arc::clone(batch)));
         source.queue_commit(Arc::clone(&entry.finalized), Arc::clone(&entry.tip)).unwrap();
         if height % IDLE_CHECKPOINT_INTERVAL == 0 {
             wait_until(|| source.list_checkpoints().first().is_some_and(|newest| newest.head.tip.height == height))
