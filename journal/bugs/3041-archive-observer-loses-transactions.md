@@ -17,3 +17,7 @@ A list reuses the existing requests, so the server's reads and the client's chec
 outside its transfer budget. The disk still syncs each block and each manifest, which limits the rate on a slow disk.
 
 **Test.** `test_bug_3041_*` in `crates/node/sync/tests/sync/backfill_progress.rs`, on a paused clock.
+It requires 256 blocks and their batches within 1.28 s (simulated). With one item in each list, 21 blocks had arrived by then.
+
+On an overloaded machine, the tester's case at 200 ms and 200 transfers/s lost 197 of 1,789 blocks before the fix, and none of 806 and of 1,027 after it (measured). The load slowed the chain in
+the later runs. The highest rate of real processes was not measured.
