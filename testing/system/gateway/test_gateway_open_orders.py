@@ -82,6 +82,20 @@ class StaleLookupProxy(DelayingProxy):
         return self.http.send(request)
 
 
+class ReferenceProxy(DelayingProxy):
+    """Delays only the submissions that contain `reference`, and counts the lookups that do."""
+
+    def __init__(self, stack, node_url, reference):
+        self.reference, self.lookup_count = reference, 0
+        super().__init__(stack, node_url)
+
+    def handle_request(self, request):
+        if self.reference not in request.content:
+            return self.http.send(request)
+        self.lookup_count += request.url.path == "/v1/orders/lookup"
+        return super().handle_request(request)
+
+
 @pytest.fixture(scope="module", name="devnet")
 def provide_devnet(tmp_path_factory):
     options = "--block-interval-ms=100", "--max-lifetime-ms=15000"
@@ -211,3 +225,34 @@ def test_payee_does_not_reject_a_settled_payment_when_its_claimed_order_expires(
     scenario.check_payment(answer, "EUR", 1250)
     with check_regression():
         assert payee.gateway.wait_for_incoming(payer.bic, "pay-1")["status"]["status"] == answer["status"]
+
+
+@pytest.mark.bug(3230)
+def test_payee_does_not_reject_a_resend_when_its_first_order_expires(scenario, devnet):
+    payer, payee, node_url = scenario.payer, scenario.payee, scenario.network["nodes"][0]
+
+    def get_incoming_status():
+        return payee.gateway.http.get(f"/v1/incoming-payments/{payer.bic}/pay-1").raise_for_status().json()["status"]
+
+    payment = scenario.lose_open_order()
+    reference = bytes.fromhex(get_incoming_status()["reference"])
+    claimed_reference = reference[:-1] + bytes([reference[-1] | 1])
+    payer_proxy, payee_proxy = (ReferenceProxy(scenario.stack, node_url, claimed_reference) for _ in range(2))
+    payee_proxy.is_delaying = False
+    token_file = str(devnet.directory / "operator.token")
+    payee.gateway.config["network"] = scenario.network | {"nodes": [payee_proxy.url], "token_file": token_file}
+    payer.gateway.config["network"] = scenario.network | {"nodes": [payer_proxy.url]}
+    payee.gateway.restart_process()
+    payer.gateway.restart_process()
+    scenario.send_delayed(payer_proxy, payment | {"created_at": format_time(25)})
+    wait_for_lifetime(payer, payee)
+    # One whole attempt of the payee then lies after the expiry of the first order.
+    lookup_count = payee_proxy.lookup_count + 3
+    wait_for_value(lambda: payee_proxy.lookup_count >= lookup_count or get_incoming_status()["status"] != "pending")
+    payer_proxy.release_submissions()
+    answer = payer.gateway.wait_for_decision("pay-1")
+    scenario.check_payment(answer, "EUR", 1250)
+    with check_regression():
+        view = payee.gateway.wait_for_incoming(payer.bic, "pay-1")
+        assert view["status"]["status"] == answer["status"]
+        assert answer["status"] != "settled" or view["commitment"]["is_verified"]

@@ -15,6 +15,7 @@ use tokio::sync::{mpsc, oneshot};
 use crate::batching::Batcher;
 use crate::fence::{correct_outcomes, find_either_outcome, has_own_result, resolve_fences, to_payment_reference};
 use crate::gateway::{Gateway, repeat_step};
+use crate::indexer::run_on_current_journal;
 use crate::instruction::{format_time, get_clock_ms};
 use crate::journal::{Journal, PaymentRow, encode_record};
 use crate::marker::resolve_order_times;
@@ -130,7 +131,7 @@ async fn decide_payments(gateway: &Gateway, mut records: Vec<Record>) -> Result<
         send_orders(gateway, records).await?
     };
     let (mut decisions, mut rows, mut block_times, mut unknown_cause) = (Vec::new(), Vec::new(), HashMap::new(), None);
-    let record_count = records.len();
+    let (record_count, mut incoming_rejections) = (records.len(), Vec::new());
     for (mut record, outcome) in records.into_iter().zip(outcomes) {
         let Some(outcome) = outcome else { continue };
         let Some(result) = record.interpret_outcome(&outcome) else {
@@ -150,12 +151,22 @@ async fn decide_payments(gateway: &Gateway, mut records: Vec<Record>) -> Result<
             });
         }
         let decision = Decision { reason: result.err(), receipt };
+        let is_incoming_rejection = record.stage == Stage::Accepted && decision.reason.is_some();
         record.set_decision(decision.clone());
-        rows.push(encode_record(&record));
-        decisions.push((record.reference, decision));
+        if is_incoming_rejection {
+            incoming_rejections.push(record);
+        } else {
+            rows.push(encode_record(&record));
+            decisions.push((record.reference, decision));
+        }
     }
     if let Some((id, outcome)) = unknown_cause {
-        tracing::warn!("{} payments stay pending, such as {id:?}: {outcome:?}", record_count - decisions.len());
+        let pending_count = record_count - decisions.len() - incoming_rejections.len();
+        tracing::warn!("{pending_count} payments stay pending, such as {id:?}: {outcome:?}");
+    }
+    if !incoming_rejections.is_empty() {
+        // Only the statement shows whether an offered order with an earlier time has settled.
+        run_on_current_journal(gateway, |database| database.store_incoming_rejections(incoming_rejections)).await?;
     }
     if decisions.is_empty() {
         return Ok(HashMap::new());

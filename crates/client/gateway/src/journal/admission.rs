@@ -1,6 +1,6 @@
 //! Decides whether an id is new, and journals it. Nothing is signed or accepted before this has been committed.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use anyhow::Result;
 use qledger_types::{AccountId, ReceiptPosition, Reference, TransactionKind};
@@ -76,7 +76,7 @@ impl Database {
         candidates: Vec<Candidate>,
     ) -> Result<Vec<Admission>> {
         let offered_records = candidates.iter().map(|Candidate(record, _)| record);
-        let records = self.load_records(offered_records.clone().map(|record| record.reference))?;
+        let mut records = self.load_records(offered_records.clone().map(|record| record.reference))?;
         let new_payments =
             offered_records.filter(|record| record.payer_bic == bic && !records.contains_key(&record.reference));
         let debits = self.list_debits(new_payments.map(|record| record.reference))?;
@@ -86,10 +86,22 @@ impl Database {
         let is_partial = history.iter().any(|requirement| requirement.is_partial);
         let (mut admissions, mut rows) = (Vec::<Admission>::new(), Vec::new());
         let (mut new_indexes, mut returned_amounts) = (HashMap::<_, usize>::new(), HashMap::new());
+        let mut reoffered_references = HashSet::new();
         for Candidate(mut candidate, row) in candidates {
             let find_in_batch = || admissions[*new_indexes.get(&candidate.reference)?].as_ref().ok();
             if let Some(first) = records.get(&candidate.reference).or_else(find_in_batch) {
-                admissions.push(compare_with_first(first, &candidate));
+                let mut admission = compare_with_first(first, &candidate);
+                if let Ok(record) = &mut admission
+                    && record.stage == Stage::Accepted
+                    && record.created_ms < candidate.created_ms
+                {
+                    // The payer has lost its journal, and may now pay until the later order expires.
+                    record.created_ms = candidate.created_ms;
+                    record.offered_transaction_ids = candidate.offered_transaction_ids;
+                    records.insert(record.reference, record.clone());
+                    reoffered_references.insert(record.reference);
+                }
+                admissions.push(admission);
                 continue;
             }
             let is_outgoing = candidate.payer_bic == bic;
@@ -134,6 +146,7 @@ impl Database {
             admissions.push(admission);
         }
         self.store_rows(&rows)?;
+        self.store_records(reoffered_references.iter().map(|reference| &records[reference]))?;
         Ok(admissions)
     }
 

@@ -101,6 +101,13 @@ impl Database {
         rows.iter().map(|row| Ok(decisions.remove(&parse_reference(&row[0])?).flatten())).collect()
     }
 
+    /// Stores the rejections of incoming `records`, except those that were offered again with a later order meanwhile.
+    pub fn store_incoming_rejections(&mut self, mut records: Vec<Record>) -> Result<()> {
+        let stored = self.load_records(records.iter().map(|record| record.reference))?;
+        records.retain(|record| stored.get(&record.reference).is_some_and(|row| row.created_ms == record.created_ms));
+        self.store_records(&records)
+    }
+
     /// The sender and time of the order of each of `references` that has one.
     pub(super) fn load_orders(
         &mut self,
