@@ -96,7 +96,7 @@ class Cluster:
     def __enter__(self) -> Self:
         # pytest's tmp_path outlives the test, and can be too long for the admin socket.
         self.directory, self._are_files_kept = Path(tempfile.mkdtemp()), False
-        self.resources.callback(lambda: self._are_files_kept or shutil.rmtree(self.directory, ignore_errors=True))
+        self.resources.callback(self._remove_files)
         self.run_command("devnet generate --hosts=127.0.0.1 --dir", self.directory, *self._generate_options)
         self.genesis = json.loads((self.directory / "genesis.json").read_text())
         for index in self.indexes:
@@ -112,6 +112,10 @@ class Cluster:
             self.kill_processes(*self.processes)
             if error_type not in (None, RegressionError):
                 print(self.keep_files())
+
+    def _remove_files(self) -> None:
+        if not self._are_files_kept:
+            shutil.rmtree(self.directory, ignore_errors=True)
 
     def keep_files(self) -> str:
         """Keep `directory` after the test. Return its path and the end of each log."""
