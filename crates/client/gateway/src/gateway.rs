@@ -250,7 +250,7 @@ impl Gateway {
             decision: None,
         };
         if let Err(reason) = resolution {
-            record.refuse_payment(reason);
+            record.reject_without_order(reason);
         }
         Ok(record)
     }

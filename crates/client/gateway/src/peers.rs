@@ -251,14 +251,14 @@ async fn answer_offers(
             if record.decision.is_none()
                 && (record.transfer != transfer || record.payee_bic.as_ref() != Some(&gateway.bic))
             {
-                record.refuse_payment(Reason::new(
+                record.reject_without_order(Reason::new(
                     reason::INVALID_CREDITOR_BANK,
                     "the two banks' directories give different transfers",
                 ));
             }
             // Its order would stay open until then.
             if record.decision.is_none() && created_ms > record.stage_time_ms + MAX_CLOCK_SKEW_MS {
-                record.refuse_payment(Reason::new(
+                record.reject_without_order(Reason::new(
                     reason::NOT_SPECIFIED,
                     "the order's time is ahead of the payee's clock",
                 ));
@@ -275,7 +275,7 @@ async fn answer_offers(
     let mut admissions = gateway.admissions.process_inputs(candidates).await?.into_iter();
     let build_verdict = |(id, result): (String, Result<(), GatewayError>)| {
         let reason = match result.and_then(|()| admissions.next().expect("each candidate has an admission")) {
-            Ok(record) => record.decision.and_then(|decision| decision.reason),
+            Ok(record) => record.decision.map_or(record.cancel_reason, |decision| decision.reason),
             Err(error) if error.code == ErrorCode::IdReused => Some(Reason::new(reason::DUPLICATE, error.message)),
             // A refusal would be final. The payer repeats a request that fails.
             Err(error) if error.code == ErrorCode::Unavailable => return Err(error),

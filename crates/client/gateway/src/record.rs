@@ -52,7 +52,15 @@ pub enum Stage {
     Submitted,
     /// Another bank's payment that this bank has accepted.
     Accepted,
+    /// Another bank's payment that this bank has refused. A lost journal may have accepted it, so the ledger decides it.
+    Refused,
     Final,
+}
+
+impl Stage {
+    pub fn is_incoming(self) -> bool {
+        matches!(self, Self::Accepted | Self::Refused)
+    }
 }
 
 /// Identifies a verified receipt, which `qledger receipt` turns into a proof.
@@ -123,7 +131,7 @@ pub struct Record {
     pub stage: Stage,
     /// When the record entered its stage.
     pub stage_time_ms: u64,
-    /// The gateway sends a cancel instead of the order, so that the ledger proves the rejection.
+    /// The payer's gateway sends a cancel instead of the order, so that the ledger proves the rejection.
     pub cancel_reason: Option<Reason>,
     /// The name of the token that approved or declined it.
     pub approver: Option<String>,
@@ -246,12 +254,14 @@ impl Record {
     /// For a new record. A payer cancels the order, because a lost journal may have sent it. If the payment would be
     /// held, that order has the time of its release marker.
     pub fn refuse_payment(&mut self, reason: Reason) {
-        if self.transfer.is_some() && self.stage != Stage::Accepted {
-            self.needs_marker = self.is_held();
-            (self.stage, self.cancel_reason) = (Stage::Submitted, Some(reason));
-        } else {
-            self.set_decision(Decision { reason: Some(reason), receipt: None });
-        }
+        self.needs_marker = self.is_held();
+        self.stage = if self.stage.is_incoming() { Stage::Refused } else { Stage::Submitted };
+        self.cancel_reason = Some(reason);
+    }
+
+    /// For a new record that has no order which the ledger could decide.
+    pub fn reject_without_order(&mut self, reason: Reason) {
+        self.set_decision(Decision { reason: Some(reason), receipt: None });
     }
 
     /// `Ok` for a settlement, and `None` if `outcome` proves nothing about this payment.

@@ -116,7 +116,7 @@ async fn run_attempt(gateway: Arc<Gateway>, records: Vec<Record>) {
 
 /// Returns the journaled decisions.
 async fn decide_payments(gateway: &Gateway, mut records: Vec<Record>) -> Result<HashMap<Reference, Decision>> {
-    let (records, outcomes) = if records[0].stage == Stage::Accepted {
+    let (records, outcomes) = if records[0].stage.is_incoming() {
         let outcomes = find_incoming_outcomes(gateway, &mut records).await?;
         (records, outcomes)
     } else if records[0].cancel_reason.is_none() && records[0].offset.is_some_and(Offset::is_open) {
@@ -151,7 +151,7 @@ async fn decide_payments(gateway: &Gateway, mut records: Vec<Record>) -> Result<
             });
         }
         let decision = Decision { reason: result.err(), receipt };
-        let is_incoming_rejection = record.stage == Stage::Accepted && decision.reason.is_some();
+        let is_incoming_rejection = record.stage.is_incoming() && decision.reason.is_some();
         record.set_decision(decision.clone());
         if is_incoming_rejection {
             incoming_rejections.push(record);
@@ -244,7 +244,8 @@ async fn send_orders(
 pub async fn resume_payments(gateway: Arc<Gateway>) {
     let gateway = &gateway;
     repeat_step("resume the open payments", RESUME_INTERVAL, || async move {
-        for (stage, limit) in [(Stage::Submitted, MAX_ACTIVE_PAYMENTS), (Stage::Accepted, MAX_ACTIVE_LOOKUPS)] {
+        for stage in [Stage::Submitted, Stage::Accepted, Stage::Refused] {
+            let limit = if stage.is_incoming() { MAX_ACTIVE_LOOKUPS } else { MAX_ACTIVE_PAYMENTS };
             let time_ms = get_clock_ms().saturating_sub(RESUME_AGE_MS);
             let mut references =
                 gateway.journal.run_read(move |database| database.list_references(stage, time_ms, limit)).await?;

@@ -92,7 +92,7 @@ impl Database {
             if let Some(first) = records.get(&candidate.reference).or_else(find_in_batch) {
                 let mut admission = compare_with_first(first, &candidate);
                 if let Ok(record) = &mut admission
-                    && record.stage == Stage::Accepted
+                    && record.stage.is_incoming()
                     && record.created_ms < candidate.created_ms
                 {
                     // The payer has lost its journal, and may now pay until the later order expires.

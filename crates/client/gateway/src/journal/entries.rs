@@ -44,14 +44,15 @@ fn encode_cursor_key(account: AccountId, cursor: Cursor) -> [Value; 2] {
 /// Whether `entry` settled the payment of `record`, which has its reference.
 fn is_entry_of(record: &Record, account: AccountId, entry: &StatementEntry) -> bool {
     let receipt = record.decision.as_ref().and_then(|decision| decision.receipt.as_ref());
-    record.get_payable_transfer().is_some_and(|transfer| Some(transfer) == Transfer::from_entry(account, entry))
+    let transfer = if record.stage == Stage::Refused { record.transfer } else { record.get_payable_transfer() };
+    transfer.is_some_and(|transfer| Some(transfer) == Transfer::from_entry(account, entry))
         && receipt.is_none_or(|receipt| receipt.transaction_id == entry.id)
 }
 
 /// An entry's number, its payment's reference and its creation time if it is a [`Debit`], and its JSON.
 type EncodedEntry = (u64, Option<(Reference, u64)>, Value);
 
-/// Consecutive entries of one account, and the accepted payments that they settle.
+/// Consecutive entries of one account, and the incoming payments that they settle.
 pub struct EncodedPage {
     entries: Vec<EncodedEntry>,
     settled_payments: Vec<PaymentRow>,
@@ -63,7 +64,7 @@ impl EncodedPage {
         let settle_payment = |entry: &StatementEntry| {
             let record = records
                 .get_mut(&to_payment_reference(entry.reference))
-                .filter(|record| record.stage == Stage::Accepted && is_entry_of(record, account, entry))?;
+                .filter(|record| record.stage.is_incoming() && is_entry_of(record, account, entry))?;
             record.set_decision(Decision { reason: None, receipt: Some(LedgerReceipt::from_entry(entry)) });
             Some(encode_record(record))
         };

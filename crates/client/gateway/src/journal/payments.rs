@@ -30,6 +30,7 @@ fn encode_stage(stage: Stage) -> Value {
         Stage::Queued => "queued",
         Stage::Submitted => "submitted",
         Stage::Accepted => "accepted",
+        Stage::Refused => "refused",
         Stage::Final => return Value::Text(None),
     };
     Value::from_text(name)
