@@ -1,13 +1,15 @@
 //! The message to which a payment's transfer commits by a salted hash (O15). The hash is no part of the order's key,
 //! so it has no effect on whether an id is paid.
 
-use anyhow::Result;
-use qledger_types::{Hash, MessageHash, Reference, SigningKey};
+use anyhow::{Context, Result};
+use qledger_client::Payment;
+use qledger_types::{Action, Hash, MessageHash, ReceiptPosition, Reference, SigningKey};
 use serde::Serialize;
 use sha2::{Digest, Sha256};
 use utoipa::ToSchema;
 
-use crate::record::Record;
+use crate::gateway::Gateway;
+use crate::record::{Decision, LedgerReceipt, OPEN_PAYMENT_INVARIANT, Record, Transfer, build_duplicate_reason};
 
 /// It is valid in no signature domain of the ledger.
 const SECRET_LABEL: &[u8] = b"qledger-gateway-salt-v1";
@@ -69,4 +71,45 @@ fn encode_message(Record { instruction, payer_bic, payee_bic, transfer, .. }: &R
 
 pub fn compute_message_hash(record: &Record) -> MessageHash {
     record.salt.map_or(MessageHash::ZERO, |salt| MessageHash::from_message(&salt.0, encode_message(record).as_bytes()))
+}
+
+/// The decision of the outgoing `record`, given the `receipt` of a settled transfer with its accounts and amount and
+/// with `order_reference`. A lost journal may have sent that transfer for another payment with the same id.
+pub async fn decide_by_message(
+    gateway: &Gateway,
+    record: &Record,
+    order_reference: Reference,
+    receipt: LedgerReceipt,
+) -> Result<Decision> {
+    let (account, Transfer { from, to, amount }) =
+        (gateway.get_sender(record)?, record.transfer.expect(OPEN_PAYMENT_INVARIANT));
+    let (key, message_hash) = (account.key.get_public_key(), compute_message_hash(record));
+    let order = Payment {
+        created_at_ms: Some(receipt.transaction_id.get_created_ms()),
+        deadline_ms: record.deadline_ms.unwrap_or(0),
+        ..Payment::new(from, order_reference, Action::build_transfer(to, amount, message_hash, record.returns))
+    };
+    let mut has_other_message = false;
+    // The id also depends on the deadline, the key and a return's link, so only the body proves a difference.
+    if order.build_body(key)?.compute_id(&gateway.client.get_chain_id()) != receipt.transaction_id {
+        let position = ReceiptPosition { height: receipt.height, index: receipt.index };
+        let fetch_body = async { gateway.client.get_body(&gateway.client.get_receipt(position).await?).await };
+        let body = Box::pin(fetch_body).await.with_context(|| {
+            format!("id {:?} was paid at {position}, but no node supplies that message hash", record.instruction.id)
+        })?;
+        // Another key gives another salt, so the hashes are then not comparable.
+        let has_same_salt = body.key == key && record.salt == Some(account.salt_secret.derive_salt(record.reference));
+        let paid_hash = body.parse_action().ok().and_then(|action| action.get_message_hash());
+        has_other_message = has_same_salt && paid_hash.is_some_and(|hash| hash != message_hash);
+    }
+    Ok(Decision { reason: has_other_message.then(build_duplicate_reason), receipt: Some(receipt) })
+}
+
+/// Decides `record` if it has an `unchecked_debit`.
+pub async fn check_adopted_debit(gateway: &Gateway, record: &mut Record) -> Result<()> {
+    if let Some(entry) = record.unchecked_debit.take() {
+        let decision = decide_by_message(gateway, record, entry.reference, LedgerReceipt::from_entry(&entry)).await?;
+        record.set_decision(decision);
+    }
+    Ok(())
 }

@@ -14,14 +14,14 @@ use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
 
 use crate::batching::Batcher;
-use crate::commitment::SaltSecret;
+use crate::commitment::{SaltSecret, check_adopted_debit};
 use crate::config::{AccountConfig, Config, read_text};
 use crate::directory::{Bank, Directory};
 use crate::error::{ErrorCode, GatewayError};
 use crate::fence::{Fence, select_result};
 use crate::indexer::AccountProgress;
 use crate::instruction::{Instruction, get_clock_ms};
-use crate::journal::{Admission, Candidate, HistoryRequirement, Journal, Location};
+use crate::journal::{Admission, Candidate, HistoryRequirement, Journal, Location, build_reuse_error};
 use crate::money::{format_amount, parse_amount};
 use crate::peers::Peers;
 use crate::record::{Decision, PaymentStatus, Record, Stage, derive_reference};
@@ -42,7 +42,7 @@ pub struct Account {
     pub currency: String,
     pub decimal_count: u8,
     pub key: Arc<dyn SigningKey>,
-    salt_secret: SaltSecret,
+    pub salt_secret: SaltSecret,
     pub approval_threshold: Option<u64>,
     pub low_balance: Option<u64>,
     pub start_after_entry: u64,
@@ -242,6 +242,7 @@ impl Gateway {
             salt: None,
             returns: None,
             offered_transaction_ids: None,
+            unchecked_debit: None,
             deadline_ms,
             stage,
             stage_time_ms: now_ms,
@@ -287,10 +288,23 @@ impl Gateway {
             );
         }
         let admissions = self.admissions.process_inputs(candidates).await?;
-        Ok(join_all(
-            admissions.into_iter().map(|admission| async move { Ok(self.wait_for_status(admission?, deadline).await) }),
-        )
-        .await)
+        let wait_for_result = |admission: Admission| async move {
+            let mut record = admission?;
+            if record.unchecked_debit.is_some() {
+                record = Box::pin(self.admit_recovered_payment(record)).await?;
+            }
+            Ok(self.wait_for_status(record, deadline).await)
+        };
+        Ok(join_all(admissions.into_iter().map(wait_for_result)).await)
+    }
+
+    /// Journals `record` only if its `unchecked_debit` has its message, so that the id stays free for the original.
+    async fn admit_recovered_payment(&self, mut record: Record) -> Admission {
+        check_adopted_debit(self, &mut record).await?;
+        if !record.is_settled() {
+            return Err(build_reuse_error(&record.instruction.id, "message, which is settled".into()));
+        }
+        self.admissions.process_inputs(vec![Candidate::new(record)]).await?.remove(0)
     }
 
     pub async fn wait_for_status(&self, record: Record, deadline: Instant) -> PaymentStatus {

@@ -154,7 +154,7 @@ impl<'a> AccountPair<'a> {
     /// Returns those of the released `records` that the payee accepts and that have the group's time.
     async fn prepare_legs(&self, mut records: Vec<Record>, offset: Offset) -> Result<Vec<Record>> {
         let gateway = self.gateway;
-        records.retain(|record| record.stage == Stage::Submitted);
+        records.retain(|record| record.stage == Stage::Submitted && record.unchecked_debit.is_none());
         if !records.is_empty() {
             prepare_orders(gateway, &mut records).await?;
         }

@@ -127,6 +127,9 @@ pub struct Record {
     /// For an incoming payment, the ids of the order and of the claimed order, which this gateway has derived from the offer.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub offered_transaction_ids: Option<[TransactionId; 2]>,
+    /// The entry of a lost journal's transfer with its reference, accounts and amount. The message is not yet compared.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unchecked_debit: Option<Box<StatementEntry>>,
     pub deadline_ms: Option<u64>,
     pub stage: Stage,
     /// When the record entered its stage.
@@ -173,7 +176,7 @@ impl PaymentStatus {
 }
 
 pub fn build_duplicate_reason() -> Reason {
-    Reason::new(reason::DUPLICATE, "a payment with another amount, currency or payee has used this id")
+    Reason::new(reason::DUPLICATE, "a payment with another amount, currency, payee or message has used this id")
 }
 
 /// `order` under its payment's reference, and under the claimed one.
@@ -244,10 +247,15 @@ impl Record {
         (self.stage, self.decision) = (Stage::Final, Some(decision));
     }
 
-    /// Takes the decision from a transfer or cancel with its reference, which the journal has lost.
+    /// Takes the decision from a transfer or cancel with its reference, which the journal has lost. An entry has no
+    /// message hash, so that of a matching transfer only becomes `unchecked_debit`.
     pub fn adopt_debit(&mut self, account: AccountId, entry: &StatementEntry) {
-        let Decision { reason, receipt } = Decision::from_entry(entry);
         let is_mismatch = self.transfer != Transfer::from_entry(account, entry);
+        if entry.kind == TransactionKind::Transfer && !is_mismatch {
+            self.unchecked_debit = Some(Box::new(entry.clone()));
+            return;
+        }
+        let Decision { reason, receipt } = Decision::from_entry(entry);
         self.set_decision(Decision { reason: reason.or_else(|| is_mismatch.then(build_duplicate_reason)), receipt });
     }
 

@@ -9,10 +9,12 @@ use std::time::Duration;
 use anyhow::Result;
 use parking_lot::Mutex;
 use qledger_client::{BULK_SIZE, Payment, TransactionOutcome};
-use qledger_types::{Reference, Transaction};
+use qledger_schema::ReceiptView;
+use qledger_types::{Reference, Transaction, TransactionKind};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::batching::Batcher;
+use crate::commitment::{check_adopted_debit, decide_by_message};
 use crate::fence::{correct_outcomes, find_either_outcome, has_own_result, resolve_fences, to_payment_reference};
 use crate::gateway::{Gateway, repeat_step};
 use crate::indexer::run_on_current_journal;
@@ -87,6 +89,8 @@ pub async fn dispatch_batches(gateway: Arc<Gateway>, mut receiver: mpsc::Unbound
                 record.cancel_reason.is_some(),
                 record.needs_marker,
                 is_recent,
+                // Each may need a body that no node has.
+                record.unchecked_debit.as_ref().map(|entry| entry.entry),
             );
             let batch = batches.entry(key).or_default();
             batch.push(record);
@@ -116,6 +120,12 @@ async fn run_attempt(gateway: Arc<Gateway>, records: Vec<Record>) {
 
 /// Returns the journaled decisions.
 async fn decide_payments(gateway: &Gateway, mut records: Vec<Record>) -> Result<HashMap<Reference, Decision>> {
+    if records[0].unchecked_debit.is_some() {
+        let record = &mut records[0];
+        check_adopted_debit(gateway, record).await?;
+        let earlier = gateway.settlement.decisions.process_inputs(vec![encode_record(record)]).await?.remove(0);
+        return Ok(HashMap::from_iter(earlier.or(record.decision.take()).map(|decision| (record.reference, decision))));
+    }
     let (records, outcomes) = if records[0].stage.is_incoming() {
         let outcomes = find_incoming_outcomes(gateway, &mut records).await?;
         (records, outcomes)
@@ -150,7 +160,20 @@ async fn decide_payments(gateway: &Gateway, mut records: Vec<Record>) -> Result<
                 block_time: block_times[&view.height].clone(),
             });
         }
-        let decision = Decision { reason: result.err(), receipt };
+        let is_own_transfer =
+            |view: &&ReceiptView| !record.stage.is_incoming() && view.kind == TransactionKind::Transfer;
+        let decision = match (result, outcome.get_receipt().filter(is_own_transfer), receipt) {
+            (Ok(()), Some(view), Some(receipt)) => match decide_by_message(gateway, &record, view.reference, receipt)
+                .await
+            {
+                Ok(decision) => decision,
+                Err(error) => {
+                    unknown_cause = Some((record.instruction.id, TransactionOutcome::from_error(format!("{error:#}"))));
+                    continue;
+                }
+            },
+            (result, _, receipt) => Decision { reason: result.err(), receipt },
+        };
         let is_incoming_rejection = record.stage.is_incoming() && decision.reason.is_some();
         record.set_decision(decision.clone());
         if is_incoming_rejection {

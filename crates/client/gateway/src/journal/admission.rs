@@ -15,7 +15,7 @@ use crate::iso20022::find_instruction_id;
 use crate::reason::{self, Reason};
 use crate::record::{Record, Stage};
 
-/// The journal's record of the id, which is the first one.
+/// The journal's record of the id, which is the first one. A new record with an `unchecked_debit` is not yet journaled.
 pub type Admission = Result<Record, GatewayError>;
 
 /// A payment that may be new.
@@ -46,7 +46,7 @@ enum ReturnCheck {
     Undecided(&'static str),
 }
 
-fn build_reuse_error(id: &str, cause: String) -> GatewayError {
+pub fn build_reuse_error(id: &str, cause: String) -> GatewayError {
     ErrorCode::IdReused.build_error(format!("id {id:?} belongs to a payment with another {cause}"))
 }
 
@@ -62,9 +62,13 @@ fn compare_with_first(first: &Record, candidate: &Record) -> Admission {
 
 /// The journal has lost the payment that `entry` settled or cancelled.
 fn recover_decision(mut candidate: Record, (account, entry): &Debit) -> Result<Candidate, GatewayError> {
-    candidate.adopt_debit(*account, entry);
+    // It is settled if the caller has compared the message.
+    if !candidate.is_settled() {
+        candidate.adopt_debit(*account, entry);
+    }
     let error = build_reuse_error(&candidate.instruction.id, "amount or payee, which is settled".into());
-    (candidate.is_settled() || entry.kind == TransactionKind::Cancel).then(|| Candidate::new(candidate)).ok_or(error)
+    let is_match = candidate.is_settled() || candidate.unchecked_debit.is_some();
+    (is_match || entry.kind == TransactionKind::Cancel).then(|| Candidate::new(candidate)).ok_or(error)
 }
 
 impl Database {
@@ -139,8 +143,10 @@ impl Database {
                 }
             };
             let admission = admission.map(|Candidate(record, row)| {
-                new_indexes.insert(record.reference, admissions.len());
-                rows.push(row);
+                if record.unchecked_debit.is_none() {
+                    new_indexes.insert(record.reference, admissions.len());
+                    rows.push(row);
+                }
                 record
             });
             admissions.push(admission);

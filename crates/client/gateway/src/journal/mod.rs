@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 
-pub use self::admission::{Admission, Candidate, HistoryRequirement};
+pub use self::admission::{Admission, Candidate, HistoryRequirement, build_reuse_error};
 use self::database::Value;
 pub use self::database::{Database, Location};
 pub use self::entries::{Cursor, Debit, EncodedPage};
