@@ -3,6 +3,7 @@
 use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -47,6 +48,8 @@ pub struct Account {
     pub low_balance: Option<u64>,
     pub start_after_entry: u64,
     pub progress: watch::Sender<AccountProgress>,
+    /// A proved lower bound of the ledger's floor (V41). No order with an earlier time can still execute.
+    pub floor_ms: AtomicU64,
 }
 
 impl Account {
@@ -74,6 +77,7 @@ impl Account {
             low_balance: parse_setting("low_balance", &config.low_balance)?,
             start_after_entry: config.start_after_entry,
             progress: watch::Sender::default(),
+            floor_ms: AtomicU64::new(0),
         })
     }
 
@@ -134,6 +138,7 @@ pub async fn run_gateway(config: Config, genesis: Genesis, open_key: KeyOpener) 
         tokio::spawn(indexer::follow_statement(Arc::clone(&gateway), account_index));
         tokio::spawn(predecessor::exclude_earlier_orders(Arc::clone(&gateway), account_index));
         tokio::spawn(release::serve_queue(Arc::clone(&gateway), account_index));
+        tokio::spawn(release::follow_floor(Arc::clone(&gateway), account_index));
         tokio::spawn(offsetting::offset_queue(Arc::clone(&gateway), account_index));
         tokio::spawn(webhooks::deliver_credits(Arc::clone(&gateway), account_index));
         tokio::spawn(webhooks::report_low_balance(Arc::clone(&gateway), account_index));

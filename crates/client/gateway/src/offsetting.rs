@@ -132,7 +132,7 @@ impl<'a> AccountPair<'a> {
 
     /// `None` during an earlier offset, because two would count the same incoming payments.
     async fn fetch_funds(&self) -> Result<Option<Funds>> {
-        let funds = fetch_funds(self.gateway, self.account.id).await?;
+        let funds = fetch_funds(self.gateway, self.account).await?;
         Ok(self.load_released().await?.is_empty().then_some(funds))
     }
 

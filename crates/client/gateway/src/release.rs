@@ -1,10 +1,12 @@
 //! Held payments, which wait for a second approver or for funds. A held payment has no order: its release creates one.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::Result;
-use qledger_types::{AccountId, Reference};
+use qledger_client::{Payment, TransactionOutcome};
+use qledger_types::{AccountId, Action, Reference};
 
 use crate::error::{ErrorCode, GatewayError};
 use crate::fence::select_result;
@@ -17,6 +19,9 @@ use crate::record::{Record, Stage};
 const APPROVAL_TIMEOUT_MS: u64 = 24 * 3_600_000;
 pub const MAX_RELEASE_COUNT: usize = 2048;
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// A proof of absence exists once the floor has passed the order's whole second (V42).
+const PROBE_LAG_MS: u64 = 2000;
 
 /// When a held payment is cancelled. The journal stores it once, at the admission.
 pub fn compute_expiry_ms(record: &Record) -> u64 {
@@ -124,12 +129,39 @@ pub struct Funds {
     pub available_amount: u128,
 }
 
-pub async fn fetch_funds(gateway: &Gateway, id: AccountId) -> Result<Funds> {
+/// A submitted order stays pending while no node has its proof of absence. Once the floor has passed it, it must not
+/// reserve the queue's funds. No header has the floor, so the expiry of a recent order that is never sent proves it.
+pub async fn follow_floor(gateway: Arc<Gateway>, account_index: usize) {
+    let (gateway, account) = (&*gateway, &gateway.accounts[account_index]);
+    let (client, id) = (&gateway.client, account.id);
+    repeat_step("prove the ledger's floor", PROBE_INTERVAL, || async move {
+        if gateway.journal.run_read(move |database| database.list_held(Stage::Queued, id, 1)).await?.is_empty() {
+            return Ok(false);
+        }
+        let lifetime_ms = client.get_membership().await?.rules.as_ref().map_or(0, |rules| rules.max_lifetime_ms);
+        // The upgrade sets the floor, and no proof of absence covers the minute after it (V35).
+        account.floor_ms.fetch_max(client.get_upgrade_time_ms().unwrap_or(0), Ordering::SeqCst);
+        let probe_ms = client.get_latest_header().await?.time_ms.saturating_sub(u64::from(lifetime_ms) + PROBE_LAG_MS);
+        let times_ms = account.floor_ms.load(Ordering::SeqCst)..=probe_ms;
+        if gateway.journal.run_read(move |database| database.sum_submitted(id, times_ms)).await? > 0
+            && client.find_outcome(&Payment::generate(id, Action::Cancel, probe_ms)).await?
+                == Some(TransactionOutcome::Expired)
+        {
+            account.floor_ms.fetch_max(probe_ms + 1, Ordering::SeqCst);
+        }
+        Ok(false)
+    })
+    .await;
+}
+
+pub async fn fetch_funds(gateway: &Gateway, account: &Account) -> Result<Funds> {
+    let (id, floor_ms) = (account.id, account.floor_ms.load(Ordering::SeqCst));
     let read_journal = move |database: &mut Database| {
-        Ok((database.load_cursor(id, Cursor::QueueRelease)?, database.sum_submitted(id)?))
+        Ok((database.load_cursor(id, Cursor::QueueRelease)?, database.sum_submitted(id, floor_ms..=u64::MAX)?))
     };
     let (release_number, submitted_amount) = gateway.journal.run_read(read_journal).await?;
-    // The balance is read second, so an order that settles in between counts twice, and never not at all.
+    // The balance is read second, so an order that settles in between counts twice, and never not at all. That read is
+    // linearizable, so it also has the settlements that another instance has journaled.
     let spendable_amount = gateway.client.get_account(id).await?.compute_spendable_amount(get_clock_ms());
     Ok(Funds { release_number, available_amount: u128::from(spendable_amount).saturating_sub(submitted_amount) })
 }
@@ -160,7 +192,7 @@ async fn release_funded(gateway: &Gateway, account: &Account) -> Result<Vec<Reco
     else {
         return Ok(Vec::new());
     };
-    let funds @ Funds { mut available_amount, .. } = fetch_funds(gateway, id).await?;
+    let funds @ Funds { mut available_amount, .. } = fetch_funds(gateway, account).await?;
     if head.get_amount() > available_amount {
         return Ok(Vec::new());
     }

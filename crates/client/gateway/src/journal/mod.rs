@@ -19,7 +19,7 @@ use crate::gateway::MAX_CLOCK_SKEW_MS;
 use crate::instruction::get_clock_ms;
 
 const MAX_QUEUED_JOBS: usize = 16_384;
-const FORMAT_VERSION: u32 = 3;
+const FORMAT_VERSION: u32 = 4;
 /// An order's time is at most [`MAX_CLOCK_SKEW_MS`] after its admission. A fence of this time leaves 15 s for another
 /// instance's clock, and 15 s to the ledger's limit (V40).
 const EARLIER_ORDERS_LEAD_MS: u64 = MAX_CLOCK_SKEW_MS + 15_000;
@@ -27,7 +27,7 @@ const EARLIER_ORDERS_LEAD_MS: u64 = MAX_CLOCK_SKEW_MS + 15_000;
 /// `payments.record` has every field. The other columns only serve queries: `stage` is null once a payment is final,
 /// and `amount` is 0 and `original` null once it cannot settle. `offset_recipient` is -1 unless it was released for a net group.
 /// `order_ms` is -1 until the payment has an order. `entries.debit_reference` is null for the entry of such an
-/// order, which spares nearly every payment a write to a second random index.
+/// order, which spares nearly every payment a write to a second random index. `created_ms` is 2^63 - 1 until a marker gives it.
 const SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS journal (
         owner TEXT NOT NULL, created_ms BIGINT NOT NULL, earlier_orders_end_ms BIGINT NOT NULL);
@@ -36,7 +36,7 @@ const SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS payments (
         reference BYTEA PRIMARY KEY, stage TEXT, stage_time_ms BIGINT NOT NULL, expiry_ms BIGINT NOT NULL,
         priority BIGINT NOT NULL, sender BIGINT NOT NULL, amount BIGINT NOT NULL, original BYTEA,
-        offset_recipient BIGINT NOT NULL, order_ms BIGINT NOT NULL, record TEXT NOT NULL);
+        offset_recipient BIGINT NOT NULL, order_ms BIGINT NOT NULL, created_ms BIGINT NOT NULL, record TEXT NOT NULL);
     CREATE INDEX IF NOT EXISTS open_payments ON payments (stage, stage_time_ms) WHERE stage IS NOT NULL;
     CREATE INDEX IF NOT EXISTS payment_returns ON payments (original) WHERE original IS NOT NULL;
     CREATE TABLE IF NOT EXISTS entries (

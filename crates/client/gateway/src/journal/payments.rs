@@ -1,6 +1,7 @@
 //! The `payments` table.
 
 use std::collections::{HashMap, HashSet};
+use std::ops::RangeInclusive;
 
 use anyhow::Result;
 use qledger_types::{AccountId, Reference};
@@ -14,11 +15,11 @@ use crate::release::compute_expiry_ms;
 const STORE_SQL: &str = "INSERT INTO payments VALUES {list} ON CONFLICT (reference) DO UPDATE SET
     stage = excluded.stage, stage_time_ms = excluded.stage_time_ms, amount = excluded.amount,
     original = excluded.original, offset_recipient = excluded.offset_recipient, order_ms = excluded.order_ms,
-    record = excluded.record
+    created_ms = excluded.created_ms, record = excluded.record
     WHERE payments.stage IS NOT NULL";
 
 /// An encoded record. The writer's thread is the bottleneck, so the frequent callers encode on their own threads.
-pub type PaymentRow = [Value; 11];
+pub type PaymentRow = [Value; 12];
 
 pub(super) fn encode_reference(reference: Option<Reference>) -> Value {
     Value::Bytes(reference.map(|reference| reference.0.to_vec()))
@@ -51,6 +52,7 @@ pub fn encode_record(record: &Record) -> PaymentRow {
         encode_reference(transfer.and_then(|_| record.derive_original_reference())),
         Value::Integer(record.offset.and(transfer).map_or(-1, |transfer| transfer.to.into())),
         order_ms.map_or(Value::Integer(-1), Value::from_unsigned),
+        if record.needs_marker { Value::Integer(i64::MAX) } else { Value::from_unsigned(record.created_ms) },
         Value::from_json(record),
     ]
 }
@@ -157,10 +159,11 @@ impl Database {
         self.query_rows("SELECT COUNT(*) FROM payments WHERE stage = ?", &[encode_stage(stage)])?[0][0].to_unsigned()
     }
 
-    /// What the submitted orders of `sender` can still debit.
-    pub fn sum_submitted(&mut self, sender: AccountId) -> Result<u128> {
-        let parameters = [encode_stage(Stage::Submitted), Value::from_unsigned(sender)];
-        sum_amounts(self.query_rows("SELECT amount FROM payments WHERE stage = ? AND sender = ?", &parameters)?)
+    /// The total of the submitted orders of `sender` whose creation time is in `times_ms`.
+    pub fn sum_submitted(&mut self, sender: AccountId, times_ms: RangeInclusive<u64>) -> Result<u128> {
+        let sql = "SELECT amount FROM payments WHERE stage = ? AND sender = ? AND created_ms BETWEEN ? AND ?";
+        let [sender, first_ms, last_ms] = [sender.into(), *times_ms.start(), *times_ms.end()].map(Value::from_unsigned);
+        sum_amounts(self.query_rows(sql, &[encode_stage(Stage::Submitted), sender, first_ms, last_ms])?)
     }
 
     /// The undecided payments to `recipient` that were released for a net group.
