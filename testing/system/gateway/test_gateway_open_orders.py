@@ -14,6 +14,7 @@ from gateway_process import (
     create_banks,
     format_time,
     run_member_devnet,
+    run_webhook,
     start_gateways,
     wait_for_lifetime,
 )
@@ -256,3 +257,62 @@ def test_payee_does_not_reject_a_resend_when_its_first_order_expires(scenario, d
         view = payee.gateway.wait_for_incoming(payer.bic, "pay-1")
         assert view["status"]["status"] == answer["status"]
         assert answer["status"] != "settled" or view["commitment"]["is_verified"]
+
+
+@pytest.mark.bug(3326)
+def test_restored_payee_does_not_reject_a_settled_payment_whose_second_offer_it_refused(scenario):
+    payer, payee = scenario.payer, scenario.payee
+
+    def refuse_offers(views):
+        return 200, [{"id": view["instruction"]["id"], "accepted": False} for view in views]
+
+    scenario.send_delayed(scenario.first_proxy, payer.build_payment(payee, "pay-1", created_at=format_time(25)))
+    payer.gateway.kill_process()
+    payee.gateway.restore_backup(scenario.directory / f"backup-{payee.bic}")
+    url = scenario.stack.enter_context(run_webhook(refuse_offers))
+    payee.gateway.config["webhooks"] = {"acceptance_url": url, "token_file": "webhook.token"}
+    cancel_proxy = scenario.start_proxy()
+    start_gateways(payer, payee)
+    wait_for_value(lambda: cancel_proxy.submissions)
+    scenario.first_proxy.release_submissions()
+    cancel_proxy.release_submissions()
+    status = payer.gateway.wait_for_decision("pay-1")["status"]
+    # On a slow machine the order may expire.
+    assert payee.get_balance() == OPENING_BALANCE + 1250 * (status == "settled")
+    with check_regression():
+        assert payee.gateway.wait_for_incoming(payer.bic, "pay-1")["status"]["status"] == status
+    if status == "settled":
+        assert wait_for_value(lambda: find_payment_entry(payee))["instruction"]["id"] == "pay-1"
+
+
+def find_payment_entry(bank):
+    entries = bank.gateway.http.get("/v1/accounts/EUR/entries").raise_for_status().json()["entries"]
+    return next((entry for entry in entries if entry["amount"] == "12.50"), None)
+
+
+@pytest.mark.bug(3323)
+@pytest.mark.parametrize("resend_stage", ["new", "submitted", "awaiting_approval"])
+def test_restored_gateway_does_not_confirm_a_payment_to_another_creditor(scenario, resend_stage):
+    """`resend_stage` is that of the second payment when the first one settles."""
+    payer, payee, gateway = scenario.payer, scenario.payee, scenario.gateway
+    first = scenario.lose_open_order(created_at=format_time(25), creditor={"name": "Alice", "iban": payee.iban})
+    second = first | {"creditor": {"name": "Bob", "iban": payee.iban}}
+    if resend_stage == "awaiting_approval":
+        gateway.config["accounts"][0]["approval_threshold"] = "1"
+    proxy = scenario.start_proxy()
+    gateway.restart_process()
+    if resend_stage != "new":
+        assert gateway.post_payment(second, wait_ms=0).json()["stage"] == resend_stage
+    scenario.first_proxy.release_submissions()
+    # On a slow machine the order may expire.
+    if is_paid := payee.get_balance() > OPENING_BALANCE:
+        wait_for_value(lambda: find_payment_entry(payer))
+    proxy.release_submissions()
+    if resend_stage == "awaiting_approval":
+        assert gateway.review_payment("pay-1", True).is_success
+    answer = gateway.post_payment(second).json()
+    with check_regression():
+        assert answer.get("code") == "id_reused" or gateway.wait_for_decision("pay-1")["status"] == "rejected"
+    if resend_stage == "new" and is_paid:
+        # The deadline changes the transaction id, but not the message.
+        assert gateway.send_payment(first | {"deadline": format_time(3600)})["status"] == "settled"
