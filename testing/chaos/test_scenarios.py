@@ -21,7 +21,7 @@ TIMED_SCENARIOS = {
     "standing-swap",
     "withheld-batches",
 }
-DISK_SCENARIOS = {"copied-disks", "crash-all", "full-disk", "stale-disk"}
+DISK_SCENARIOS = {"copied-disks", "crash-all", "full-disk", "random-faults", "stale-disk"}
 FULL_WINDOW_ARGUMENTS = "version-4-bugs --case ignored-window-limit"
 PATCHED_SCENARIO = "faulty-node"
 
@@ -91,12 +91,15 @@ def test_guards_stop_each_seeded_node_bug() -> None:
     subprocess.run([Path(__file__).parents[1] / "guard/run-faulty-node"], check=True)
 
 
+@pytest.mark.disk
+@pytest.mark.timed
 @pytest.mark.extended("needs an idle machine")
 @pytest.mark.parametrize("name", sorted(TIMED_SCENARIOS))
 def test_timed_scenario_meets_its_speed_goal_on_disk(name: str, capfd: pytest.CaptureFixture[str]) -> None:
     run_scenario(name, capfd)
 
 
+@pytest.mark.disk
 @pytest.mark.extended("sends 1,000,000 payments, and needs 11 GB of disk")
 def test_full_gateway_day_passes() -> None:
     subprocess.run([find_program("qledger-chaos"), "run", "gateway-day", f"--seed={SEED}"], check=True)

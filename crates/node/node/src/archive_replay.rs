@@ -318,9 +318,13 @@ impl ArchiveReplay {
         stored_manifests.sort_by_key(|manifest| Reverse(manifest.incarnation));
         loop {
             let last = epochs.transitions.last().map_or(&epochs.first, |transition| &transition.membership);
-            for manifest in stored_manifests.iter().filter(|manifest| manifest.membership_epoch == last.epoch) {
-                if self.has_first_block(manifest, last)? {
-                    self.add_manifest(manifest.clone(), head)?;
+            // A discarded branch can have later epochs than the manifest's.
+            for manifest in stored_manifests.extract_if(.., |manifest| manifest.membership_epoch <= last.epoch) {
+                if manifest.incarnation > last.get_incarnation()
+                    && let Some(membership) = epochs.get_membership(manifest.membership_epoch)
+                    && self.has_first_block(&manifest, membership)?
+                {
+                    self.add_manifest(manifest, head)?;
                 }
             }
             let mut candidates = self.source.list_transitions(last.epoch + 1)?;

@@ -8,7 +8,7 @@ use qledger_types::{BlockId, Height, Incarnation, RestartManifest};
 
 pub struct KeptBranch {
     pub manifest: RestartManifest,
-    /// The ancestors of the manifest's base. Empty unless the store links the base to the ledger's head or to the fork.
+    /// The ancestors that the store links to the manifest's base. Empty if the ledger's head is on another branch.
     ancestors: BTreeMap<Height, BlockId>,
 }
 
@@ -32,7 +32,7 @@ impl KeptBranch {
                 break;
             }
         }
-        if id != head && !manifest.common_ancestors.contains(&id) {
+        if id.height == head.height && id != head {
             ancestors.clear();
         }
         Ok(Self { manifest, ancestors })

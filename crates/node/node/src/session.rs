@@ -213,6 +213,8 @@ impl ReplicaSession {
             self.process_event(Event::Tick)?;
         }
         if self.last_status_time.elapsed() >= self.status_interval {
+            // A failed one must also restart in a halt, which has no commit.
+            self.update_spare_executor();
             self.publish_status();
         }
         Ok(())

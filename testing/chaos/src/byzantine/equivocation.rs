@@ -263,7 +263,7 @@ impl Attacker {
         }
     }
 
-    /// Answers the first honest prevote of each side with a prevote and a precommit for the same value.
+    /// Once both sides have prevoted, answers each with a prevote and a precommit for its value.
     fn send_double_votes(&mut self, effects: &mut Vec<Effect>) {
         let Some(height) = self.get_attacked_height().filter(|_| self.plan.timing == Timing::Simultaneous) else {
             return;

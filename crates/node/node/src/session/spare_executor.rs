@@ -65,7 +65,7 @@ impl ReplicaSession {
         find_in(&registry.membership).or_else(|| registry.progress.staged.iter().find_map(find_staged))
     }
 
-    /// Starts, replaces or stops it after a change of the tip or of the builds.
+    /// Starts, replaces or stops it after a change of the tip or of the builds, or after a failure.
     pub(super) fn update_spare_executor(&self) {
         let membership = &self.tip.registry.membership;
         if membership.find_by_key(&self.key.get_public_key()).is_some() {
