@@ -35,6 +35,6 @@ pub use network::{Listener, Network};
 pub use qledger_types::MAX_MESSAGE_BYTES;
 pub use rate_limit::RateLimiter;
 use semaphore_map::SemaphoreMap;
-pub use tls::{BlockingClientStream, BlockingServerStream, Tls};
+pub use tls::{BlockingClientStream, BlockingServerStream, Tls, limit_read_time};
 pub use versions::VersionRange;
 pub use wire::{MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES};

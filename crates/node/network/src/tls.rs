@@ -101,13 +101,13 @@ impl Tls {
     }
 }
 
-/// A socket's own timeout starts again after each received byte and each signal. A handshake's writes fit its buffer.
-struct HandshakeSocket<'a> {
+/// A socket's own timeout starts again after each received byte and each signal. Writes keep that timeout.
+struct DeadlineSocket<'a> {
     socket: &'a std::net::TcpStream,
     deadline: Instant,
 }
 
-impl Read for HandshakeSocket<'_> {
+impl Read for DeadlineSocket<'_> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         let timeout = self.deadline.saturating_duration_since(Instant::now());
         // After the deadline, this still reads what arrived while the process was not scheduled.
@@ -116,7 +116,7 @@ impl Read for HandshakeSocket<'_> {
     }
 }
 
-impl Write for HandshakeSocket<'_> {
+impl Write for DeadlineSocket<'_> {
     fn write(&mut self, buffer: &[u8]) -> io::Result<usize> {
         self.socket.write(buffer)
     }
@@ -130,6 +130,11 @@ impl Write for HandshakeSocket<'_> {
     }
 }
 
+/// All reads of the result end within `timeout` from now.
+pub fn limit_read_time(stream: &mut BlockingClientStream, timeout: Duration) -> impl Read + Write {
+    StreamOwned::new(&mut *stream.conn, DeadlineSocket { socket: &stream.sock, deadline: Instant::now() + timeout })
+}
+
 fn complete_handshake<T>(
     connection: &mut ConnectionCommon<T>,
     socket: &mut std::net::TcpStream,
@@ -137,7 +142,7 @@ fn complete_handshake<T>(
 ) -> io::Result<PublicKey> {
     socket.set_nodelay(true)?;
     socket.set_write_timeout(Some(timeout))?;
-    let mut handshake_socket = HandshakeSocket { socket, deadline: Instant::now() + timeout };
+    let mut handshake_socket = DeadlineSocket { socket, deadline: Instant::now() + timeout };
     while connection.is_handshaking() {
         connection.complete_io(&mut handshake_socket)?;
     }

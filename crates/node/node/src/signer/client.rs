@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
-use qledger_network::{BlockingClientStream, Tls};
+use qledger_network::{BlockingClientStream, Tls, limit_read_time};
 use qledger_signer::{Request, Response};
 use qledger_types::{Hash, KeyError, PublicKey, Signature, SigningKey};
 use serde::{Deserialize, Serialize};
@@ -138,7 +138,7 @@ impl RemoteSigner {
         stream: &mut Option<BlockingClientStream>,
         request: &KeyRequest,
     ) -> Result<T> {
-        let reply: Result<Result<T, String>> = exchange_frames(stream, request);
+        let reply: Result<Result<T, String>> = exchange_frames(stream, request, self.timeouts.key);
         self.is_connected.store(reply.is_ok(), Ordering::Relaxed);
         reply?.map_err(|reason| anyhow!("the signer refused: {reason}"))
     }
@@ -157,7 +157,7 @@ impl RemoteSigner {
             *self.consensus_socket.lock() = Some(new_stream.sock.try_clone()?);
             *stream = Some(new_stream);
         }
-        exchange_frames(&mut stream, request).inspect_err(|_| self.close_consensus_socket())
+        exchange_frames(&mut stream, request, self.timeouts.consensus).inspect_err(|_| self.close_consensus_socket())
     }
 
     fn open_stream(&self, purpose: Purpose, timeout: Duration) -> Result<BlockingClientStream> {
@@ -170,10 +170,12 @@ impl RemoteSigner {
         let expected_key = self.config.validator_key;
         ensure!(key == expected_key, "the signer has key {key}, expected signer.validator_key {expected_key}");
         let hello = Hello { version: WIRE_VERSION, chain_id: self.chain_id, incarnation: self.incarnation, purpose };
-        write_frame(&mut stream, &hello)?;
-        read_frame::<Result<(), String>>(&mut stream)?.map_err(|reason| anyhow!("the signer refused: {reason}"))?;
-        super::wire::select_version(read_frame(&mut stream)?)?;
-        stream.sock.set_read_timeout(Some(timeout))?;
+        {
+            let stream = &mut limit_read_time(&mut stream, self.timeouts.key);
+            write_frame(stream, &hello)?;
+            read_frame::<Result<(), String>>(stream)?.map_err(|reason| anyhow!("the signer refused: {reason}"))?;
+            super::wire::select_version(read_frame(stream)?)?;
+        }
         stream.sock.set_write_timeout(Some(timeout))?;
         Ok(stream)
     }
@@ -200,8 +202,11 @@ impl std::fmt::Debug for RemoteSigner {
 fn exchange_frames<T: BorshDeserialize>(
     stream: &mut Option<BlockingClientStream>,
     request: &impl BorshSerialize,
+    timeout: Duration,
 ) -> Result<T> {
-    let open_stream = stream.as_mut().context("there is no connection")?;
-    let reply = write_frame(open_stream, request).and_then(|()| read_frame(open_stream));
+    let reply = {
+        let open_stream = &mut limit_read_time(stream.as_mut().context("there is no connection")?, timeout);
+        write_frame(open_stream, request).and_then(|()| read_frame(open_stream))
+    };
     reply.inspect_err(|_| *stream = None)
 }

@@ -1,5 +1,6 @@
 //! A remote signer and its client over real connections.
 
+use std::io::Write;
 use std::net::TcpStream;
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,7 +13,7 @@ use qledger_types::{Domain, Hash, SigningKey};
 use super::client::ClientTimeouts;
 use super::server::ServerTimeouts;
 use super::wire::PrimaryProgram;
-use super::{NodeReport, RemoteSigner, RemoteSignerConfig, ServerOptions, SignerServer};
+use super::{NodeReport, RemoteSigner, RemoteSignerConfig, ServerOptions, SignerServer, wire};
 use crate::key_file::generate_key;
 
 const TIMEOUT: Duration = Duration::from_secs(60);
@@ -208,5 +209,28 @@ fn test_bug_3251_handshake_has_one_deadline_for_all_reads() {
         std::io::Write::write_all(&mut socket, &[byte]).is_ok()
     });
     assert!(!is_record_complete, "the client has waited for the whole record");
+    client.join().unwrap();
+}
+
+#[test]
+fn test_bug_3240_request_has_one_deadline_for_all_reads() {
+    let (config, chain_id, _directory) = start_server();
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let config = RemoteSignerConfig { address: listener.local_addr().unwrap().to_string(), ..config };
+    let mut signer = build_client(&config, chain_id);
+    signer.timeouts.consensus = Duration::from_millis(500);
+    let client = std::thread::spawn(move || signer.send_request(&Request::Start).unwrap_err());
+
+    let tls = qledger_network::Tls::new(Arc::new(derive_validator_key(0))).unwrap();
+    let (mut stream, _) = tls.accept_blocking_connection(listener.accept().unwrap().0, TIMEOUT).unwrap();
+    wire::read_frame::<wire::Hello>(&mut stream).unwrap();
+    wire::write_frame(&mut stream, &Ok::<(), String>(())).unwrap();
+    wire::write_frame(&mut stream, &wire::WIRE_VERSION).unwrap();
+    // A frame of 1,024 bytes would take 51 s. Like a signal, each byte starts a socket's own timeout again.
+    let is_frame_complete = 1024u32.to_le_bytes().iter().chain(&[0; 1023]).all(|&byte| {
+        std::thread::sleep(Duration::from_millis(50));
+        stream.write_all(&[byte]).and_then(|()| stream.flush()).is_ok()
+    });
+    assert!(!is_frame_complete, "the client has waited for the whole frame");
     client.join().unwrap();
 }
