@@ -41,6 +41,7 @@ def count_lost_transfers(cluster: Cluster, signer_signal: int) -> int:
 
 
 @pytest.mark.bug(975)
+@pytest.mark.timed
 def test_transfers_accepted_with_a_paused_signer_settle():
     with Cluster() as cluster:
         lost_count = count_lost_transfers(cluster, signal.SIGSTOP)
