@@ -72,3 +72,35 @@ The Python tests left about half of the cores idle when sampled. More workers wo
 
 A second run passed. In a third, of the same product code, the machine stalled during the chaos scenarios: the host took about 30% of the CPU time, rounds took 6 to 9 s, and 19 scenarios failed before the run was stopped.
 Their messages were not read. The Python tests now have 12 workers on 32 cores instead of 20. That leaves more slack and takes longer, and it is not shown to survive such a stall.
+
+## Groups
+
+**Problem.** Four CI runs in a row failed, with 14 different tests between them. The last one had 12 workers and no compiler beside it, and still failed two. So less parallelism alone was not the answer, and it cost 600 s.
+
+Measured in one run of the Python tests without the executors' resource tests, under stalls: 18,600 s of duration and 7,500 s of CPU time. Without the stalls' 30%, a typical test uses 0.55 cores.
+
+| Option | Result |
+|---|---|
+| 12 workers for all tests | Failed, in 1,378 s |
+| The light and heavy groups at once | About 400 s less (estimated). But the light tests have the short timeouts, and a machine with 2 cores would need a second mode |
+| **Heavy, light and timed in turn, with 11, 20 and 3 workers** | Each leaves over a third of the cores idle |
+| Files in memory | Chosen now, against the earlier argument above: one `fsync` took 2.5 s. The tests of the disk and five crash scenarios stay on disk. Elsewhere a kill now rarely meets a sync |
+| Repeating a failed test | Not allowed: intermittent failures have shown at least eight product bugs |
+
+A group also waits while the host takes over 10% of the CPU time. An idle virtual machine shows no steal, so the probe keeps half of the cores busy for 2 s. That wait has not met a busy host yet.
+
+## Injected stalls
+
+Each run stopped all of a suite's processes at random, for 30% of the time, on a machine that other work overloaded too. Each was made once.
+
+| Suite | Longest stall | Failures | Cause |
+|---|---|---|---|
+| 748 Rust tests that use real time | 0.6 s | The test of bug 874 | The product: [bug 3251](bugs/3251-signer-handshake-has-no-deadline.md) |
+| The same | 2.5 s | `interrupted_transfer_*` | It polled with `qledger status`, and failed at that command's timeout of 2 s. The five such polls now wait for an answer |
+| 1,583 Python tests | 0.6 s | `dead-proposer` | It waited 68 s for a turn, but each earlier miss doubles a proposer's penalty. The limit is now 40 heights after the penalty |
+| | | `majority-double-sign` | The attackers answered one side at once, whose block was final before the other side had prevoted. They now wait for both |
+| | | Two tests of signer outages | [Python tests](reviews/changed-tests-under-stalls-python.md) |
+
+The Rust tests among the 14 had been repaired as [bug 1950](bugs/1950-rust-tests-depend-on-scheduling.md), and passed both runs.
+
+**Left.** An equivocation scenario attacks one slot. It still fails if one side's proposal is overdue there, which a delay of 100 ms between two nodes can cause.
