@@ -57,7 +57,8 @@ def run_scenario(arguments: str, capfd: pytest.CaptureFixture[str]) -> None:
 
 
 def list_marks(scenario_name: str) -> list[pytest.MarkDecorator]:
-    marks = ((pytest.mark.timed, TIMED_SCENARIOS), (pytest.mark.disk, DISK_SCENARIOS))
+    # The backlog of long-halt must drain at a given rate.
+    marks = ((pytest.mark.timed, {*TIMED_SCENARIOS, "long-halt"}), (pytest.mark.disk, DISK_SCENARIOS))
     return [mark for mark, names in marks if scenario_name in names]
 
 

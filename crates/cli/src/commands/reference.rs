@@ -111,11 +111,13 @@ pub fn run_cancel(CancelArguments { key, lookup }: CancelArguments) -> Result<Ex
                 require_receipt(&outcome, select_advice(&client, &payment, advice))?
             }
         };
-        report.write_receipt(&client, receipt).await?;
+        let written_state = report.write_receipt(&client, receipt).await?;
         let mut is_settled = outcome.is_settled();
         if receipt.kind == TransactionKind::Hold {
-            let view = run_until_interrupt(client.get_payment_view(receipt)).await;
-            let state = mark_unknown(view.and_then(|view| Ok(view?)))?.state;
+            let state = mark_unknown(match written_state {
+                Some(state) => state,
+                None => run_until_interrupt(client.get_payment_view(receipt)).await.and_then(|view| Ok(view?.state)),
+            })?;
             if state == PaymentState::Held {
                 print_progress!("error: the hold is open, and may still be posted; end it with `qledger hold void`");
                 return Ok(UNKNOWN_OUTCOME_STATUS.into());

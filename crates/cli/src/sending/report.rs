@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
 use qledger_client::{Client, Payment, TransactionOutcome};
-use qledger_schema::{PaymentView, ReceiptView};
+use qledger_schema::{PaymentState, PaymentView, ReceiptView};
 use qledger_types::TransactionKind;
 
 use super::{ResultOptions, prepare_proof_file, run_until_interrupt, save_absence_proof, save_proof, select_advice};
@@ -69,20 +69,25 @@ impl Report {
     }
 
     /// The outcome is known, so related receipts that cannot be read only leave the view incomplete.
-    pub async fn write_receipt(&self, client: &Client, receipt: &ReceiptView) -> Result<()> {
-        if self.is_json && receipt.kind == TransactionKind::Hold {
+    /// Returns the payment's state if the output needed it, because a second read could take another timeout.
+    pub async fn write_receipt(&self, client: &Client, receipt: &ReceiptView) -> Result<Option<Result<PaymentState>>> {
+        let state = if self.is_json && receipt.kind == TransactionKind::Hold {
             // A hold's view changes, and a retry must print the same document.
             print_json(receipt)?;
+            None
         } else {
-            let view = run_until_interrupt(client.get_payment_view(receipt)).await;
-            let view = view.and_then(|view| Ok(view?)).unwrap_or_else(|error| {
-                print_progress!("warning: cannot read the related receipts: {error}");
-                PaymentView::new(receipt, None)
-            });
-            self.write_view(receipt, &view)?;
-        }
+            let view = run_until_interrupt(client.get_payment_view(receipt)).await.and_then(|view| Ok(view?));
+            match &view {
+                Ok(view) => self.write_view(receipt, view)?,
+                Err(error) => {
+                    print_progress!("warning: cannot read the related receipts: {error}");
+                    self.write_view(receipt, &PaymentView::new(receipt, None))?;
+                }
+            }
+            Some(view.map(|view| view.state))
+        };
         self.write_proof(client, receipt).await;
-        Ok(())
+        Ok(state)
     }
 
     /// Unlike a sending command, a lookup exits by the payment's current state (W8).

@@ -20,6 +20,7 @@ use self::batches::BatchScope;
 pub use self::progress::BackfillProgress;
 use crate::Transport;
 use crate::protocol::Failure;
+use crate::request_list::ListLimit;
 use crate::transport::run_blocking;
 
 /// For each task. Few, so that a backfill takes little from consensus on either side.
@@ -73,6 +74,7 @@ struct Backfill<T> {
     verifier: Arc<dyn SignatureVerifier>,
     rotation: Mutex<PeerRotation>,
     idle_interval: Mutex<Duration>,
+    list_limit: ListLimit,
     /// When the task last stored an item, lacked none, or had no peer.
     progress_time: Mutex<Instant>,
 }
@@ -113,6 +115,7 @@ impl<T: Transport> Backfill<T> {
             ledger: Arc::clone(ledger),
             verifier: Arc::clone(verifier),
             rotation: Mutex::default(),
+            list_limit: ListLimit::default(),
             idle_interval: Mutex::new(MIN_IDLE_INTERVAL),
             progress_time: Mutex::new(Instant::now()),
         }

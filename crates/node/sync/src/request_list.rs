@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use qledger_types::{PublicKey, encode};
 use tokio::time::Instant;
 
@@ -18,6 +19,8 @@ const MAX_LIST_REQUEST_BYTES: usize = 16 << 10;
 const FULL_LIST_BYTES: usize = 3 << 19;
 /// No response is added after this time, so that a slow disk does not hold a sync thread.
 const LIST_READ_TIMEOUT: Duration = Duration::from_millis(100);
+const FIRST_LIST_LENGTH: usize = 16;
+const TARGET_LIST_MS: usize = HISTORY_TIMEOUT_MS as usize / 4;
 
 fn decode_list(bytes: &[u8]) -> Option<Vec<Request>> {
     let body = bytes.strip_prefix(&*encode(&(SYNC_VERSION, LIST_VARIANT)))?;
@@ -41,8 +44,41 @@ pub fn serve_requests(bytes: &[u8], mut serve_request: impl FnMut(&[u8]) -> Opti
     Some(encode_response(Status::Found, &encode(&responses)))
 }
 
-/// Returns the payloads for a non-empty prefix of `requests`.
-pub(crate) async fn request_payloads(
+/// Keeps a task's lists short enough for its link, because a timeout discards the transfer and suspends the peer.
+pub(crate) struct ListLimit(Mutex<usize>);
+
+impl Default for ListLimit {
+    fn default() -> Self {
+        Self(Mutex::new(FIRST_LIST_LENGTH))
+    }
+}
+
+impl ListLimit {
+    /// Returns the payloads for a non-empty prefix of `requests`.
+    pub(crate) async fn request_payloads(
+        &self,
+        transport: &impl Transport,
+        peer: PublicKey,
+        requests: &[Request],
+    ) -> Result<Vec<Result<Bytes, Failure>>, Failure> {
+        let (length, start_time) = (requests.len().min(*self.0.lock()), Instant::now());
+        let result = request_payloads(transport, peer, &requests[..length]).await;
+        match &result {
+            Ok(payloads) => self.record_duration(payloads.len(), start_time.elapsed()),
+            Err(Failure::Timeout(_)) => self.record_duration(length, start_time.elapsed()),
+            Err(_) => {}
+        }
+        result
+    }
+
+    fn record_duration(&self, length: usize, duration: Duration) {
+        let target_length = length * TARGET_LIST_MS / (duration.as_millis() as usize).max(1);
+        let mut limit = self.0.lock();
+        *limit = target_length.clamp(1, MAX_LIST_REQUESTS.min(2 * *limit));
+    }
+}
+
+async fn request_payloads(
     transport: &impl Transport,
     peer: PublicKey,
     requests: &[Request],
@@ -82,6 +118,20 @@ mod tests {
 
     fn encode_list(request: Request, count: usize) -> Vec<u8> {
         encode(&(SYNC_VERSION, LIST_VARIANT, vec![request; count]))
+    }
+
+    #[test]
+    fn test_bug_3380_list_length_follows_the_link() {
+        let limit = ListLimit::default();
+        let run_lists = |ms_per_request: u64| {
+            for _ in 0..10 {
+                let length = *limit.0.lock();
+                assert!(ms_per_request * (length as u64) < HISTORY_TIMEOUT_MS, "a list of {length} times out");
+                limit.record_duration(length, Duration::from_millis(ms_per_request * length as u64));
+            }
+            *limit.0.lock()
+        };
+        assert_eq!([500, 1, 30].map(run_lists), [5, MAX_LIST_REQUESTS, 83]);
     }
 
     #[test]

@@ -14,7 +14,7 @@ use tokio::time::Instant;
 use super::{Backfill, BackfillProgress, MAX_REQUESTS, MIN_IDLE_INTERVAL};
 use crate::Transport;
 use crate::protocol::{Failure, MAX_LIST_BYTES, Request, decode_payload};
-use crate::request_list::{MAX_LIST_REQUESTS, request_payloads, select_found_items};
+use crate::request_list::{MAX_LIST_REQUESTS, select_found_items};
 use crate::transport::{HISTORY_TIMEOUT_MS, request_payload, run_blocking};
 
 pub(super) const RECENT_HEIGHTS: u64 = 256;
@@ -210,7 +210,7 @@ impl<T: Transport> Backfill<T> {
             count: range.count,
         };
         let requests: Vec<_> = ranges.iter().map(build_request).collect();
-        let payloads = request_payloads(&*self.transport, peer, &requests).await?;
+        let payloads = self.list_limit.request_payloads(&*self.transport, peer, &requests).await?;
         let (verifier, ranges) = (Arc::clone(&self.verifier), ranges.to_vec());
         Ok(run_blocking(move || {
             let results = payloads.into_iter().zip(ranges).map(|(payload, range)| {

@@ -17,7 +17,7 @@ use crate::Transport;
 use crate::block_ranges::decode_range;
 use crate::history::read_membership;
 use crate::protocol::{Failure, MAX_LIST_BYTES, Request};
-use crate::request_list::{request_payloads, select_found_items};
+use crate::request_list::select_found_items;
 use crate::transport::{HISTORY_TIMEOUT_MS, decode_block, request_block};
 use crate::trust::verify_block;
 
@@ -185,7 +185,7 @@ impl<T: Transport> Backfill<T> {
         heights: &[Height],
     ) -> Result<Vec<Option<Option<Box<FinalizedBlock>>>>, Failure> {
         let requests: Vec<_> = heights.iter().map(|&height| Request::Block { height, index: 0 }).collect();
-        let payloads = request_payloads(&*self.transport, peer, &requests).await?;
+        let payloads = self.list_limit.request_payloads(&*self.transport, peer, &requests).await?;
         let (verifier, heights) = (Arc::clone(&self.verifier), heights.to_vec());
         self.call_ledger(move |ledger| {
             let results = payloads.into_iter().zip(heights).map(|(payload, height)| {

@@ -141,7 +141,11 @@ fn test_bug_318_bad_sector_under_record_headers_costs_only_those_blocks() {
     scenario.node.commit_through_checkpoint(&scenario.node.open_ledger(&chain), &chain, 64);
     scenario.disk.fail_reads(&scenario.node.build_path("blocks/000000000001.log"), 10);
     let ledger = scenario.node.open_ledger(&chain);
-    let readable_count = (1..=64).filter(|height| matches!(ledger.get_block(*height), Ok(Some(_)))).count();
+    let is_readable = |&height: &u64| match ledger.get_block(height) {
+        Err(StorageError::BlockUnavailable { .. }) => false,
+        block => block.unwrap().map(|_| true).expect("an unreadable block is not absent"),
+    };
+    let readable_count = (1..=64).filter(is_readable).count();
     assert_eq!(ledger.get_statistics().missing_block_count, 64 - readable_count as u64);
     assert!((48..64).contains(&readable_count), "{readable_count}");
 }
