@@ -19,7 +19,7 @@ const MAX_LIST_REQUEST_BYTES: usize = 16 << 10;
 const FULL_LIST_BYTES: usize = 3 << 19;
 /// No response is added after this time, so that a slow disk does not hold a sync thread.
 const LIST_READ_TIMEOUT: Duration = Duration::from_millis(100);
-const FIRST_LIST_LENGTH: usize = 16;
+const FIRST_LIST_LENGTH: usize = 64;
 const TARGET_LIST_MS: usize = HISTORY_TIMEOUT_MS as usize / 4;
 
 fn decode_list(bytes: &[u8]) -> Option<Vec<Request>> {
@@ -74,7 +74,9 @@ impl ListLimit {
     fn record_duration(&self, length: usize, duration: Duration) {
         let target_length = length * TARGET_LIST_MS / (duration.as_millis() as usize).max(1);
         let mut limit = self.0.lock();
-        *limit = target_length.clamp(1, MAX_LIST_REQUESTS.min(2 * *limit));
+        // The duration of a short list is mostly its round trip, so only a slow reply lowers the limit.
+        let min_limit = if target_length < length { 1 } else { *limit };
+        *limit = target_length.clamp(min_limit, MAX_LIST_REQUESTS.min(2 * *limit));
     }
 }
 
@@ -131,7 +133,7 @@ mod tests {
             }
             *limit.0.lock()
         };
-        assert_eq!([500, 1, 30].map(run_lists), [5, MAX_LIST_REQUESTS, 83]);
+        assert_eq!([150, 1, 30].map(run_lists), [16, MAX_LIST_REQUESTS, 83]);
     }
 
     #[test]
