@@ -104,3 +104,13 @@ Each run stopped all of a suite's processes at random, for 30% of the time, on a
 The Rust tests among the 14 had been repaired as [bug 1950](bugs/1950-rust-tests-depend-on-scheduling.md), and passed both runs.
 
 **Left.** An equivocation scenario attacks one slot. It still fails if one side's proposal is overdue there, which a delay of 100 ms between two nodes can cause.
+
+## A cold run with the groups
+
+It took 38 minutes: 826 s for the builds and the defects, 249 s for the Rust tests, and 439, 558 and 178 s for the heavy, light and timed groups. The host took 4 to 14% of the CPU time.
+In one sample each, 75% of the cores were idle in the heavy group, and 52% in the light one.
+
+Two of 3,355 tests failed, both for one new mistake: `mktemp` makes the temporary directory owner-only, and PostgreSQL and the test of the admin socket run as another user.
+That directory now has mode 711. The mode was corrected by hand during the run, before the light group.
+
+Before it, a run of the Python tests on 11 overloaded cores failed only `long-halt`: its checker was at height 11 while the chain was at 49. The scenario limits the time that its backlog takes, so it is now `timed`.

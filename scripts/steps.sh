@@ -22,7 +22,7 @@ run_step() {
   start_ticks=$(read_steal_ticks)
   "$@" || status=1
   steal_percent=$(compute_steal_percent $start_ticks)
-  ((steal_percent == 0)) || name+=" (the host took $steal_percent% of the CPU time)"
+  ((steal_percent == 0 || SECONDS - start_seconds < 10)) || name+=" (the host took $steal_percent% of the CPU time)"
   record_step "$name" $status $((SECONDS - start_seconds))
 }
 

@@ -9,4 +9,4 @@ It stopped pruning, and advised `first_required_height`, which would abandon the
 
 **Possible fix,** not tried. Split a required gap at the catalog's heights, and link its last block through the archived child, as AR15 does.
 
-**Test.** `testing/system/archive/test_gap_below_recovered_volumes.py`, an extended expected failure.
+**Test.** `testing/system/archive/test_gap_below_recovered_volumes.py`, an extended expected failure. The bug may not show in every run.

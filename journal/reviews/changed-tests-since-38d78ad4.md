@@ -1,6 +1,6 @@
 # Independent checks of the tests changed with bugs 3041 to 3390
 
-Four model testers read the changes; none had written what it read. The weaker `test_bug_318_*` and the missing `disk` marks were repaired afterwards, by another author, and not checked again.
+Five models read the changes; none had written what it read. The weaker `test_bug_318_*`, `test_client_works_after_fork` and the missing `disk` marks were repaired afterwards.
 
 ## Scenarios, status tests and groups
 
@@ -89,3 +89,29 @@ Plain `membership list` now fails after 30 s in that halt (measured; it has no `
 **`crates/node/api/tests/api/client_state.rs` and `sdk/python/tests/test_sdk_state.py`: as strict as before.** They only gain tests (and one import).
 
 **New test, `test_reads_at_partitioned_node.py`.** It asserts only `returncode != 0`. For `receipt` of a hold, status 1 would mean voided or expired, so it should require 3 (measured: 3).
+
+## Python tests under stalls
+
+By a model that wrote none of the changes. By reading only, at 8991e48e; no test was run.
+All changes are accepted except one, `test_client_works_after_fork`. None adds a skip or changes a seed or workload.
+
+| Test | Verdict | Reason |
+|---|---|---|
+| `test_lying_node_is_detected`, `iterate_timeouts` | Accepted | A client that accepts the lie fails the test in any attempt: the command must exit with an error and no output, and the SDK must raise. Each client must still give its unchanged message. Exhausting the timeouts (3, 12, 48, 192 s) raises `TimeoutError`. See the notes |
+| `test_client_works_after_fork` | **Weaker** | `timeout_s` was 10, equal to the default `request_timeout_s`, so a request that hung for its whole timeout failed the payment. With 30 s, a child that loses a response on an inherited connection can repeat the request and pass. That is the test's subject. Repair: also pass `request_timeout_s=30` |
+| `test_no_sending_path_*` | Accepted | Only the set-up and the last check have longer timeouts, and the faults keep theirs. The guard against a hung process grows from 120 s to `timeout_s + 120`, also in fault runs |
+| `test_*_behind_nginx`, `test_api_passes_schemathesis` | Accepted | Schemathesis keeps its limits and options. The other tests now use the default limits, with the same assertions |
+| `test_expiry_is_reported_only_if_no_retry_can_settle` | Accepted | `[False]` is unchanged. `[True]` still requires status 1 while the nodes are paused, and the balance checks are unchanged. It no longer bounds the proof's latency, which was not its subject |
+| `test_racing_clients_*` | Accepted | The same eight clients race. Only the one that must succeed has a longer timeout |
+| `test_stream_from_before_fork_*` | Accepted | It requires the specific `RuntimeError`, which a timeout does not give |
+| `test_new_headers_do_not_evict_*` | Accepted | Bug 517 fails at any timeout, and the assertion on requested paths is unchanged |
+| `test_outage_hides_no_branch_*` | Accepted | The outage is permanent, and only `ConflictError` passes |
+| Marked `timed`: the tests of bugs 514, 516, 975 and 1086 (two), and `test_idle_client_with_a_pruned_trusted_header_reads` | Accepted | The bodies and limits are unchanged, and CI runs that group. The test of bug 975 passed only 14 of 15 runs under stalls: the mark does not fix the open bug 3241 |
+| `test_bug_318_*` | Accepted, stricter | da3c13ed counted any error as an unreadable block, which was weaker. df103500 allows only `BlockUnavailable`, rejects `Ok(None)`, and keeps the added check of `missing_block_count`. The range 48..64 is unchanged |
+| Marks in `test_scenarios.py` | Accepted | `long-halt` is `timed` but not in `TIMED_SCENARIOS`, so it does not get `--ignore-speed-goals`. The `disk` marks and those of the extended tests deselect nothing. The seed and arguments are unchanged |
+
+### Notes on `test_lying_node_is_detected`
+
+- The loop continues after a timeout in which each falsified path was requested once. That is weaker than the docstring of `iterate_timeouts`, by which the timeout preceded the fault.
+  A client that only sometimes hangs after one lie, or takes up to 192 s to refuse it, can now pass. One that always hangs, or ever returns the false answer, cannot.
+- A correct client that repeats a request for another reason, such as its request timeout of 10 s, and then times out, fails the assertion on distinct paths. That is a possible false failure, not a false pass.

@@ -56,7 +56,8 @@ def test_client_works_after_fork(devnet: Devnet) -> None:
     def send_payment() -> None:
         assert isinstance(client.send_payment(key, Payment(account, generate_reference(), Transfer(1, 1))), Settled)
 
-    with Client(devnet.genesis, devnet.urls) as client:
+    # A request that hangs on an inherited connection must not be repeated within the call.
+    with Client(devnet.genesis, devnet.urls, timeout_s=30, request_timeout_s=30) as client:
         send_payment()
         children = [multiprocessing.get_context("fork").Process(target=send_payment) for _ in range(3)]
         for child in children:

@@ -322,6 +322,7 @@ impl ArchiveReplay {
             for manifest in stored_manifests.extract_if(.., |manifest| manifest.membership_epoch <= last.epoch) {
                 if manifest.incarnation > last.get_incarnation()
                     && let Some(membership) = epochs.get_membership(manifest.membership_epoch)
+                    && !has_former_keys(membership, last)
                     && self.has_first_block(&manifest, membership)?
                 {
                     self.add_manifest(manifest, head)?;
