@@ -46,6 +46,11 @@ class AccountReader:
         evidence = f"the ledger has {answer.account_count} accounts, verified at height {answer.height}"
         raise ApiError(404, "not_found", f"account {account} does not exist: {evidence}")
 
+    def get_recent_account(self, account: int) -> Account:
+        """Only an absence needs the read barrier, because the node may lack the block that opened the account."""
+        answer = self.find_account(account, allow_stale=True)
+        return answer if isinstance(answer, Account) else self.get_account(account, allow_stale=False)
+
     def iterate_entries(self, account: Account, after_entry: int) -> Iterator[StatementEntry]:
         page_size = STATEMENT_PAGE_SIZE
         while after_entry < account.entry_count:

@@ -318,7 +318,7 @@ class Client:
         orders = group.list_orders()
         self._require_order_rules()
         senders = {order.id[0] for order in orders}
-        public_keys = {sender: self.get_account(sender, allow_stale=True).public_key for sender in senders}
+        public_keys = {sender: self._components.accounts.get_recent_account(sender).public_key for sender in senders}
         return [Transaction(self.chain_id, body + bytes(64)) for body in build_group_bodies(orders, public_keys)]
 
     def sign_group(self, key: SecretKey, group: Group, prepared: Sequence[Transaction]) -> list[Transaction]:

@@ -255,7 +255,9 @@ class Call(Generic[T]):
             # A second node must get the request in time to answer it.
             hedge_delay_s = min(hedge_delay_s, self._timeout_s / 3)
         self._hedge_time = time.monotonic() + hedge_delay_s
-        self._probed_urls.add(url)
+        # With one node the request can go nowhere else, and probes that time out would keep a slow node overloaded.
+        if len(self._nodes.health) > 1:
+            self._probed_urls.add(url)
         self._nodes.workers.start_task(partial(self._run_attempt, url, is_copy))
 
     def _run_attempt(self, url: str, is_copy: bool) -> None:

@@ -8,6 +8,7 @@ import random
 import shutil
 import signal
 import subprocess
+from collections import Counter
 from collections.abc import Callable, Iterable
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import closing
@@ -43,7 +44,7 @@ from qledger.proofs import PENDING
 SEED = 33
 # Bounds the seeded request indexes, and those for a pending order, which a client polls for until its timeout.
 REQUEST_COUNT = 8
-TIMEOUTS_S = 1, 4, 16, 60
+TIMEOUTS_S = 1, 4, 16, 60, SETUP_TIMEOUT_S
 ISSUER, MEMBER_ACCOUNT = 3, 4
 # In the response to a submission (docs/reference/api.md).
 FIRST_RESULT_OFFSET, REFUSED_RESULT = 56, 5
@@ -190,7 +191,7 @@ class RepeatedOrder:
                     for stored_path in directory.rglob("transfer-*.json"):
                         shutil.copy(stored_path, self.directory / "signed.json")
                     return bodies[0]
-        raise AssertionError(f"{self.case} submitted nothing")
+        raise AssertionError(f"{self.case} submitted nothing, after the requests {Counter(proxy.list_paths())}")
 
     def settle_order(self) -> None:
         if "--resend" in str(self.case.path):

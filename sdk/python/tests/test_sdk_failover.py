@@ -9,7 +9,7 @@ import pytest
 from mock_network import Handler, Network, Request
 
 from devnet_process import wait_until
-from qledger import Client, Settled
+from qledger import Client, Settled, UnavailableError
 from qledger.errors import TransportError
 from qledger.hedging import READ, Call, RequestKind
 from qledger.transport import Node
@@ -169,3 +169,11 @@ def test_hedge_delay_follows_the_measured_latency(network: Network) -> None:
         if latency_s:
             nodes.read_latencies.record_latency(latency_s)
         assert Call(nodes, READ, 1, 1, id)._hedge_delay_s == pytest.approx(expected_s)
+
+
+@pytest.mark.bug(3400)
+def test_only_listed_node_is_not_probed(network: Network, create_silent_handler: HandlerFactory) -> None:
+    client = network.create_client(create_silent_handler(""), timeout_s=1)
+    with pytest.raises(UnavailableError):
+        client.get_latest_header()
+    assert "status" not in [request.path for request in network.nodes[0].requests]

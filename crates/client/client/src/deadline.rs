@@ -45,7 +45,8 @@ impl Client {
         if payment_count <= MAX_LIMITED_PAYMENTS { Box::pin(self.limit_call(steps)) } else { Box::pin(steps) }
     }
 
-    pub(crate) fn get_step_timeout(&self) -> Duration {
+    /// The time that the current call has left, or outside a call the whole timeout.
+    pub fn get_step_timeout(&self) -> Duration {
         limit_timeout(self.node_set.options.timeout)
     }
 }

@@ -8,20 +8,18 @@ use qledger_types::{Change, ChangeAction};
 use super::{TIMEOUT, fetch_membership};
 use crate::connection::{NetworkArguments, run_async};
 use crate::output::print_progress;
+use crate::staleness::check_recent_account;
 
 const NO_ANSWER: &str = "cannot check the change against the network; --offline leaves the check to `submit`";
 
 /// Checks the account that `action` names, with a verified read.
 pub fn check_account(network: &NetworkArguments, action: &ChangeAction) -> Result<()> {
     let Some(authority) = Authority::from_action(action) else { return Ok(()) };
-    // Operators prepare changes during a halt too, and `submit` repeats the check.
-    let client = network.build_client(TIMEOUT)?.with_stale_reads();
-    run_async(async {
-        match client.get_account(authority.account).await {
-            Err(ClientError::NoAccount { id, .. }) => Err(AdmissionError::AbsentAccount(id).into()),
-            account => Ok(authority.check_owner(account?.member)?),
-        }
-    })
+    let client = network.build_client(TIMEOUT)?;
+    run_async(check_recent_account(&client, authority.account, |account| match account {
+        Err(ClientError::NoAccount { id, .. }) => Err(AdmissionError::AbsentAccount(id).into()),
+        account => Ok(authority.check_owner(account?.member)?),
+    }))
 }
 
 pub fn check_before_approval(network: &NetworkArguments, change: &Change) -> Result<()> {

@@ -168,6 +168,10 @@ impl NodeSet {
 
     /// Probes a node that has an open request. Returns once it is unavailable and another node is available.
     pub(super) async fn wait_until_unavailable(&self, index: usize) {
+        // The request can go nowhere else, and probes that time out would keep a slow node overloaded.
+        if self.nodes.len() == 1 {
+            return std::future::pending().await;
+        }
         let probe_repeatedly = async {
             sleep(self.get_probe_interval()).await;
             while Box::pin(self.probe_node(index)).await.is_some() || !self.is_any_available() {

@@ -48,6 +48,19 @@ async fn start_distant_node(upstream: &RawClient) -> RawClient {
 }
 
 #[tokio::test]
+async fn test_bug_3400_only_listed_node_is_not_probed() {
+    let (node, probe_count) = (TestNode::new(), Arc::new(AtomicUsize::new(0)));
+    let counter = Arc::clone(&probe_count);
+    let count_probe = move |request: Request, _: Next| {
+        counter.fetch_add(usize::from(request.uri().path() == "/v1/status"), Ordering::SeqCst);
+        std::future::pending::<StatusCode>()
+    };
+    let silent = serve_router(build_proxy(&node.serve_api().await, |_, _| {}).layer(from_fn(count_probe))).await;
+    node.build_client(&[&silent], Duration::from_secs(1)).get_latest_header().await.unwrap_err();
+    assert_eq!(probe_count.load(Ordering::SeqCst), 0);
+}
+
+#[tokio::test]
 async fn late_submission_goes_to_a_second_node() {
     let node = TestNode::new();
     let api = node.serve_api().await;
