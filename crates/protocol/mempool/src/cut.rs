@@ -23,6 +23,9 @@ const RETURNING_TRANSACTIONS_PER_MS: u64 = 32;
 const RETURNING_LACKING_DIVISOR: u64 = 10;
 /// Bounds the delay that validators cause by withholding their reports, or by filling the returning lanes' capacity.
 const MAX_RETURN_DELAY_MS: u64 = 4000;
+/// Draining lanes take a quarter of a block on equal terms, and more only if the other lanes leave it. A returning region
+/// has a lane for each validator, and the others have a few, so equal shares would give it most of each block.
+const DRAINING_SHARE_DIVISOR: u64 = 4;
 
 /// C7: the pool refills per height, so with less credit each early block would earn the credit for the next.
 pub fn allows_early_block(registry: &Registry) -> bool {
@@ -54,7 +57,9 @@ pub struct CutLimits<'a> {
     pub own_head: LaneCut,
     /// The lanes of which a validator holds nothing, unless it reports otherwise.
     pub returning_lanes: &'a BTreeSet<ValidatorId>,
-    /// The other validators that a cut of those lanes waits for. A far region's reports can arrive after a quorum's.
+    /// The returning lanes, and those that still have the backlog of a return.
+    pub draining_lanes: &'a BTreeSet<ValidatorId>,
+    /// The other validators that a cut of the returning lanes waits for. A far region's reports can arrive after a quorum's.
     pub expected_reporters: &'a [ValidatorId],
     /// The rounds of this height whose proposed block no supermajority prevoted.
     pub failed_block_count: u32,
@@ -126,10 +131,16 @@ impl TipReports {
         let mut returning_capacity = RETURNING_TRANSACTIONS_PER_MS
             .saturating_mul(membership.parameters.block_interval_ms.into())
             .max(MAX_BATCH_TRANSACTIONS as u64);
-        let mut turns = BinaryHeap::from_iter((0..open_lanes.len()).map(|index| Reverse((0_u64, index))));
-        while let Some(Reverse((taken_count, index))) = turns.pop() {
+        let mut draining_capacity = cut_limit / DRAINING_SHARE_DIVISOR;
+        let mut turns = BinaryHeap::from_iter((0..open_lanes.len()).map(|index| Reverse((false, 0_u64, index))));
+        while let Some(Reverse((is_deferred, taken_count, index))) = turns.pop() {
             let Some(open) = open_lanes.get_mut(index) else { continue };
             let Some((batch, entry)) = open.get_next_batch() else { continue };
+            let is_draining = limits.draining_lanes.contains(&open.id);
+            if is_draining && draining_capacity == 0 && !is_deferred {
+                turns.push(Reverse((true, taken_count, index)));
+                continue;
+            }
             let count = u64::from(entry.transaction_count);
             if count > capacity {
                 is_full = true;
@@ -140,9 +151,10 @@ impl TipReports {
                 returning_capacity = remaining;
             }
             capacity = capacity.saturating_sub(count);
+            draining_capacity = draining_capacity.saturating_sub(if is_draining { count } else { 0 });
             open.next_sequence = batch.sequence.saturating_add(1);
             tips.insert(open.id, batch);
-            turns.push(Reverse((taken_count.saturating_add(count), index)));
+            turns.push(Reverse((is_deferred, taken_count.saturating_add(count), index)));
         }
         is_full |= cut_limit.saturating_sub(capacity) > TARGET_BLOCK_TRANSACTIONS;
         Cut { lanes: tips.into_iter().map(|(lane, tip)| LaneCut { lane, tip }).collect(), is_full }

@@ -167,6 +167,12 @@ impl Lane {
         }
     }
 
+    /// When the batch that a block takes next arrived.
+    pub fn get_next_arrival_ms(&self) -> Option<u64> {
+        let batch = self.get_preferred(self.get_finalized().sequence.saturating_add(1))?;
+        Some(self.get_entry(&batch)?.arrival_ms)
+    }
+
     pub fn is_preferred(&self, batch: &LaneTip) -> bool {
         self.get_preferred(batch.sequence) == Some(*batch)
     }

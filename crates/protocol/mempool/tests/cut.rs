@@ -36,6 +36,7 @@ const NO_LIMITS: CutLimits = CutLimits {
     max_arrival_ms: 0,
     own_head: LaneCut { lane: 9, tip: LaneTip::EMPTY },
     returning_lanes: &BTreeSet::new(),
+    draining_lanes: &BTreeSet::new(),
     expected_reporters: &[],
     failed_block_count: 0,
     timely_limit: u64::MAX,
@@ -120,6 +121,15 @@ fn false_return_with_a_backlog_delays_another_returning_lane_by_at_most_4_s() {
     std::sync::Arc::make_mut(&mut registry.membership).parameters.block_interval_ms = 100;
     let limits = CutLimits { returning_lanes: &BTreeSet::from([0, 1]), max_arrival_ms: 4000, ..NO_LIMITS };
     assert_eq!(build_limited_cut(&registry, &lanes, &[], limits).0, [30, 2]);
+}
+
+#[test]
+fn test_bug_3402_draining_lanes_get_a_quarter_of_a_block_and_what_the_others_leave() {
+    let limits = CutLimits { draining_lanes: &BTreeSet::from([1, 2, 3]), timely_limit: 24 * 4096, ..NO_LIMITS };
+    for (batch_count, expected) in [(12, [12, 4, 4, 4]), (500, [18, 2, 2, 2])] {
+        let (registry, lanes) = build_lanes(0, [batch_count, 500, 500, 500]);
+        assert_eq!(build_limited_cut(&registry, &lanes, &[], limits), (expected.to_vec(), true));
+    }
 }
 
 #[test]

@@ -86,6 +86,7 @@ impl Fixture {
             max_arrival_ms: self.now_ms,
             own_head: LaneCut { lane: u16::MAX, tip: LaneTip::EMPTY },
             returning_lanes: &Default::default(),
+            draining_lanes: &Default::default(),
             expected_reporters: &[],
         };
         let cut = TipReports::default().build_cut(&self.registry.membership, &self.lanes, limits).lanes;

@@ -485,6 +485,7 @@ impl Mempool {
         for (lane, orphans) in self.lanes.finalize_tips(&context.tip.registry, floor) {
             self.drop_orphans(context, outbox, lane, orphans);
         }
+        self.cuts.forget_drained_lanes(context, &self.lanes);
         if previous.epoch != context.get_membership().epoch {
             self.follow_key_changes(context, outbox, &previous);
         }

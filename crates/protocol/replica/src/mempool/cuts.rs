@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use qledger_mempool::{Cut, CutLimits, MIN_TIMELY_LIMIT, TipReports, allows_early_block, compute_timely_limit};
+use qledger_mempool::{Cut, CutLimits, Lanes, MIN_TIMELY_LIMIT, TipReports, allows_early_block, compute_timely_limit};
 use qledger_quorum::is_at_least_one_third;
 use qledger_types::{Height, HeldTip, LaneCut, MAX_VALIDATORS, Message, Registry, ValidatorId};
 
@@ -23,6 +23,8 @@ const MIN_SUSPICION_MS: u64 = 30_000;
 const MAX_SUSPICION_MS: u64 = 3_600_000;
 /// A lane is reported for this long after its return, so that every proposer that needs a report gets one.
 const RETURN_REPORT_MARGIN_MS: u64 = 1000;
+/// After its return, a lane is draining until a block leaves no batch of it that is this old.
+const MIN_BACKLOG_AGE_MS: u64 = 2000;
 
 #[derive(Default)]
 struct Suspicion {
@@ -35,7 +37,7 @@ struct Suspicion {
 #[derive(Default)]
 pub(super) struct Cuts {
     reports: TipReports,
-    /// When the return that each validator has announced ends, this one's included.
+    /// The draining lanes, each with the end of the return that its owner has announced. The own one is included.
     return_ends_ms: BTreeMap<ValidatorId, u64>,
     suspicions: BTreeMap<ValidatorId, Suspicion>,
     /// The latest `report_end_ms`.
@@ -67,6 +69,15 @@ impl Cuts {
         let now_ms = context.now.monotonic_ms;
         let duration_ms = now_ms.saturating_sub(std::mem::replace(&mut self.finalization_ms, now_ms));
         self.timely_limit = Some(compute_timely_limit(transaction_count, duration_ms));
+    }
+
+    /// `lanes` must be at the block just finalized.
+    pub fn forget_drained_lanes(&mut self, context: &Context, lanes: &Lanes) {
+        let now_ms = context.now.monotonic_ms;
+        self.return_ends_ms.retain(|id, end_ms| {
+            let arrival_ms = lanes.get_lane(*id).and_then(|lane| lane.get_next_arrival_ms());
+            now_ms < *end_ms || arrival_ms.is_some_and(|time_ms| now_ms.saturating_sub(time_ms) >= MIN_BACKLOG_AGE_MS)
+        });
     }
 
     pub fn receive_report(&mut self, context: &Context, sender: ValidatorId, tips: Vec<HeldTip>) -> Result<(), String> {
@@ -129,20 +140,19 @@ impl Cuts {
     ) -> Cut {
         let membership = view.context.get_membership();
         let returns = self.return_ends_ms.iter().filter(|(_, end_ms)| view.context.now.monotonic_ms < **end_ms);
-        let mut returning_lanes: BTreeSet<_> = returns.map(|(lane, _)| *lane).collect();
         // Without a third of the stake the chain was halted, and its whole backlog is due.
-        if is_at_least_one_third(
-            membership.sum_validator_stakes(returning_lanes.iter().copied()),
-            membership.sum_stake(),
-        ) {
-            returning_lanes.clear();
-        }
+        let keep_minority = |lanes: BTreeSet<ValidatorId>| {
+            let stake = membership.sum_validator_stakes(lanes.iter().copied());
+            if is_at_least_one_third(stake, membership.sum_stake()) { BTreeSet::new() } else { lanes }
+        };
+        let returning_lanes = keep_minority(returns.map(|(lane, _)| *lane).collect());
         let connected_ids = view.context.peers.list_validators().map(|(_, id, _)| id);
         let expected_reporters = &Vec::from_iter(connected_ids.filter(|id| !returning_lanes.contains(id)));
         let limits = CutLimits {
             max_arrival_ms,
             own_head,
             returning_lanes: &returning_lanes,
+            draining_lanes: &keep_minority(self.return_ends_ms.keys().copied().collect()),
             expected_reporters,
             failed_block_count,
             timely_limit: self.timely_limit.unwrap_or(MIN_TIMELY_LIMIT),
