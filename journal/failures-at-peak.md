@@ -4,3 +4,5 @@ The question for separate machines: at 60,000 transfers/s on 4-core validators, 
 One machine cannot answer it: 16 validators at that rate need about 40 cores, and four idle validators restarted five times faster than 16 loaded machines did.
 
 Sixteen machines did not show the slow return of a region, even with release c2c08686, whose worst case was on 320. So the second question is what the same faults cost on 320.
+
+The simulator does not reproduce what they showed, so the third question is whether a smaller share for the returning lanes ends it, on one set of 320 machines with and without that change.
