@@ -125,11 +125,6 @@ impl HoldTable {
         (0..self.slot_count).step_by(PAGE_SLOTS).flat_map(|slot_index| self.get_page(slot_index))
     }
 
-    /// The changes that turn any earlier table into this one.
-    pub(crate) fn list_changes(&self) -> Vec<HoldChange> {
-        (0..).zip(self.list_slots()).map(|(index, hold)| build_change(index, hold)).collect()
-    }
-
     pub fn build_proof(&self, slot_index: usize) -> Option<RecordProof<Hold>> {
         self.get_slot(slot_index)?;
         let page = self.get_page(slot_index);

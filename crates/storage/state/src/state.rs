@@ -15,7 +15,7 @@ use crate::block_changes::{BlockChanges, merge_changes};
 use crate::branches::{OpenedCounts, find_opening_member};
 use crate::checkpoint::OpenedChunk;
 use crate::delta::{Delta, SharedShard, get_id};
-use crate::holds::{HeldAmounts, SlotIndexes};
+use crate::holds::{HeldAmounts, SlotIndexes, get_slot_index};
 use crate::layout::ChunkKind;
 use crate::node_memory::NodeMemory;
 use crate::piece::RECORD_BYTES;
@@ -77,7 +77,7 @@ pub(crate) struct Shared {
     /// The height that readers see, for [`CertifiedState::wait_for_height`].
     pub visible_height: (Mutex<Height>, Condvar),
     pub has_checkpoint_job: AtomicBool,
-    /// One for each block after the checkpoint, or `None` once checkpoints are disabled. Locked last.
+    /// Those of the blocks after the checkpoint, in order, or `None` once checkpoints are disabled. Locked last.
     pub block_changes: Mutex<Option<Vec<Arc<BlockChanges>>>>,
 }
 
@@ -283,7 +283,7 @@ impl CertifiedState {
         let windows = self.shared.windows.lock();
         let head = self.shared.head.read();
         let blocks = self.shared.list_block_changes();
-        let (summary, checkpoint, holds) = (head.summary, Arc::clone(&head.checkpoint), head.holds.clone());
+        let (summary, checkpoint) = (head.summary, Arc::clone(&head.checkpoint));
         let frozen = windows.freeze_buckets();
         drop((head, windows));
         let layout = &checkpoint.get_manifest().layout;
@@ -293,9 +293,10 @@ impl CertifiedState {
             let write_set = WriteSet { new_height: layout.height, ..WriteSet::default() };
             return MergedWriteSet { state_root: checkpoint.get_state_root(), checkpoint, write_set };
         }
-        let mut changes = Vec::new();
+        let (mut changes, mut hold_changes) = (Vec::new(), Vec::new());
         merge_changes(&blocks, |block| &block.accounts, get_id, |_, change| changes.push(*change));
-        let write_set = WriteSet { changes, hold_changes: holds.list_changes(), ..frozen.build_write_set(&summary) };
+        merge_changes(&blocks, |block| &block.holds, get_slot_index, |_, change| hold_changes.push(*change));
+        let write_set = WriteSet { changes, hold_changes, ..frozen.build_write_set(&summary) };
         MergedWriteSet { checkpoint, state_root: summary.state_root, write_set }
     }
 }

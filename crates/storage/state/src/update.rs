@@ -106,14 +106,26 @@ impl CertifiedState {
                 self.prepare_update(&windows, height, outputs, state_root, reads)
             })
         };
-        let Update { summary, shards, holds, top_levels, deltas, windows: windows_update, .. } =
-            prepared.filter(is_match).map_or_else(prepare_update, Ok)?;
+        let update = prepared.filter(is_match).map_or_else(prepare_update, Ok)?;
+        self.commit_update(&mut windows, update, outputs.get_changes(), outputs.get_hold_changes(), notify_visible);
+        Ok(())
+    }
+
+    pub(crate) fn commit_update(
+        &self,
+        windows: &mut Windows,
+        Update { summary, shards, holds, top_levels, deltas, windows: windows_update, .. }: Update,
+        changes: &[AccountChange],
+        hold_changes: &[HoldChange],
+        notify_visible: impl FnOnce(),
+    ) {
+        let height = summary.height;
         let checkpoint = self.get_checkpoint();
         let mut head = self.shared.head.write();
         let mut held_amounts = std::mem::take(&mut head.held_amounts);
-        held_amounts.apply_changes(&head.holds, outputs.get_hold_changes());
+        held_amounts.apply_changes(&head.holds, hold_changes);
         let mut slot_indexes = std::mem::take(&mut head.slot_indexes);
-        slot_indexes.apply_changes(&head.holds, outputs.get_hold_changes());
+        slot_indexes.apply_changes(&head.holds, hold_changes);
         let mut opened_counts = Arc::clone(&head.opened_counts);
         deltas.iter().for_each(|delta| delta.totals.update_opened_counts(&mut opened_counts));
         let balance_change = deltas.iter().map(|delta| delta.totals.sum_balance_changes()).sum();
@@ -138,12 +150,11 @@ impl CertifiedState {
         self.workers.map_items(&deltas, |delta| delta.merge_into(&shards, height));
         self.shared.head.write().deltas = Arc::default();
         if let Some(blocks) = &mut *self.shared.block_changes.lock() {
-            let (accounts, holds) = (outputs.get_changes().to_vec(), outputs.get_hold_changes().to_vec());
+            let (accounts, holds) = (changes.to_vec(), hold_changes.to_vec());
             let rekeyed_ids = deltas.iter().flat_map(|delta| &delta.rekeyed_ids).copied().collect();
             blocks.push(Arc::new(BlockChanges { accounts, rekeyed_ids, holds }));
         }
         windows.commit_update(windows_update);
-        Ok(())
     }
 
     fn prepare_update(
@@ -152,6 +163,19 @@ impl CertifiedState {
         height: Height,
         outputs: &Outputs,
         state_root: &Hash,
+        reads: LeafReads,
+    ) -> Result<Update, StateError> {
+        let update = self.compute_update(windows, height, outputs, outputs.get_changes(), reads)?;
+        update.summary.check_root(state_root).map(|_| update)
+    }
+
+    /// Takes `changes` instead of the account changes of `outputs`.
+    pub(crate) fn compute_update(
+        &self,
+        windows: &Windows,
+        height: Height,
+        outputs: &Outputs,
+        changes: &[AccountChange],
         reads: LeafReads,
     ) -> Result<Update, StateError> {
         let (previous, checkpoint, mut shards, mut shard_roots, mut holds) = {
@@ -168,9 +192,7 @@ impl CertifiedState {
         if height != previous.height + 1 || height >= 1 << 63 {
             return Err(reject(format!("the state is at height {}", previous.height)));
         }
-        let account_ids = outputs.get_changes().iter().map(|change| change.id.get());
-        let account_count =
-            count_records_after("account id", previous.account_count, MAX_ACCOUNTS, account_ids).map_err(reject)?;
+        let account_count = count_accounts_after(previous.account_count, changes).map_err(reject)?;
         let slot_indexes = outputs.get_hold_changes().iter().map(|change| change.slot_index.get());
         count_records_after("slot index", holds.get_slot_count(), MAX_HOLDS, slot_indexes).map_err(reject)?;
         holds.apply_changes(outputs.get_hold_changes());
@@ -182,7 +204,7 @@ impl CertifiedState {
         }
         let compute_delta =
             |run: &&[AccountChange]| Delta::compute(&checkpoint, &shards, run, account_count as usize, reads);
-        let compute_deltas = || self.workers.map_items(&split_changes(outputs.get_changes()), compute_delta);
+        let compute_deltas = || self.workers.map_items(&split_changes(changes), compute_delta);
         let (windows, deltas) = self.workers.run_both(outputs.get_receipts().len(), prepare_windows, compute_deltas);
         let deltas = Arc::new(deltas.into_iter().collect::<Result<Vec<_>, _>>()?);
         let windows = windows?;
@@ -194,10 +216,9 @@ impl CertifiedState {
         });
         deltas.iter().flat_map(Delta::list_shard_roots).for_each(|(index, root)| shard_roots[index] = root);
         let top_levels = build_top_levels(shard_roots);
-        let accounts_root = merkle::seal_root(HashTag::Accounts, account_count, &top_levels[top_levels.len() - 1][0]);
-        let summary = StateSummary::new(height, account_count, accounts_root, windows.window_root, auxiliary)
-            .check_root(state_root)?;
-        let result = outputs.build_result(*state_root);
+        let accounts_root = compute_accounts_root(account_count, &top_levels);
+        let summary = StateSummary::new(height, account_count, accounts_root, windows.window_root, auxiliary);
+        let result = outputs.build_result(summary.state_root);
         Ok(Update { result, summary, shards, holds, top_levels, deltas, windows })
     }
 }
@@ -209,6 +230,14 @@ fn retry_with_verified_reads<T>(
     attempt: impl Fn(LeafReads) -> Result<T, StateError>,
 ) -> Result<T, StateError> {
     attempt(first_reads).or_else(|_| attempt(LeafReads::Verified))
+}
+
+pub(crate) fn compute_accounts_root(account_count: u64, top_levels: &[Vec<Hash>]) -> Hash {
+    merkle::seal_root(HashTag::Accounts, account_count, &top_levels[top_levels.len() - 1][0])
+}
+
+pub(crate) fn count_accounts_after(account_count: u64, changes: &[AccountChange]) -> Result<u64, String> {
+    count_records_after("account id", account_count, MAX_ACCOUNTS, changes.iter().map(|change| change.id.get()))
 }
 
 /// Checks the indexes of a list's changes as E17 and V23 require.

@@ -191,6 +191,28 @@ fn record_needs_its_body_and_stays_until_it_expires() {
 }
 
 #[test]
+fn test_bug_3101_exported_write_set_has_only_the_slots_that_changed_after_the_checkpoint() {
+    let build_change = |slot_index: u32, amount: u64| HoldChange {
+        slot_index: slot_index.into(),
+        hold: Hold { amount: amount.into(), ..Hold::new_zeroed() },
+    };
+    let apply_changes = |fixture: &Fixture, hold_changes: &[HoldChange]| {
+        let summary = OutputSummary { salt: Salt::ZERO, supply: SUPPLY, window_floor: 0 };
+        let extension = OutputExtension { summary, hold_changes: hold_changes.into() };
+        let outputs = Outputs::with_extension(Records::default(), Records::default(), Some(extension));
+        let height = fixture.state.get_summary().height + 1;
+        fixture.state.apply_outputs(height, &outputs, &fixture.compute_root(&outputs)).unwrap();
+    };
+    let mut fixture = Fixture::new();
+    apply_changes(&fixture, &Vec::from_iter((0..100).map(|slot_index| build_change(slot_index, 1))));
+    fixture.reopen_state();
+    apply_changes(&fixture, &[build_change(7, 2), build_change(100, 2)]);
+    apply_changes(&fixture, &[build_change(3, 0), build_change(7, 3)]);
+    let expected = [build_change(3, 0), build_change(7, 3), build_change(100, 2)];
+    assert_eq!(fixture.state.export_write_set().write_set.hold_changes, expected);
+}
+
+#[test]
 fn upgrade_carries_stored_and_recent_hashes_also_while_an_earlier_checkpoint_is_written() {
     for is_stored in [false, true] {
         let mut fixture = Fixture::new();

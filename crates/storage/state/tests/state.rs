@@ -8,7 +8,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use qledger_state::testing::{ModelState, build_account, build_receipt};
-use qledger_state::{CertifiedState, Checkpoint, GenesisWriter, Pacing, PartialCheckpoint, StateError, write_genesis};
+use qledger_state::{
+    CertifiedState, Checkpoint, GenesisWriter, Pacing, PartialCheckpoint, Replay, StateError, write_genesis,
+};
 use qledger_types::{AccountChange, Hash, HashTag, Outputs, Records, merkle};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -114,6 +116,34 @@ fn roots_and_proofs_match_the_model_while_accounts_are_opened() {
             fixture.apply_random_block(change_count, opened_count);
         }
     }
+}
+
+#[test]
+fn replay_of_merged_blocks_matches_the_model_and_refuses_another_root() {
+    let mut fixture = Fixture::new(SHARD_ACCOUNTS - 9, 2);
+    for block_count in [0, 1, 5] {
+        let mut replay = Replay::new(&fixture.state);
+        for _ in 0..block_count {
+            let (height, account_count) = (fixture.model.height + 1, fixture.model.accounts.len() as u32);
+            let mut ids: BTreeSet<u32> = (0..3000).map(|_| fixture.rng.random_range(0..account_count)).collect();
+            ids.extend(account_count..account_count + 5);
+            let changes = ids.into_iter().map(|id| build_change(id, fixture.rng.random())).collect();
+            let outputs = Outputs::new([build_receipt(height + 3, height)].into_iter().collect(), changes);
+            fixture.model.apply_outputs(&outputs);
+            replay.append_block(height, &outputs).unwrap();
+        }
+        let state_root = fixture.model.compute_root();
+        replay.verify_state(&state_root).unwrap();
+        fixture.check_reads();
+        fixture.apply_transfers(10);
+        let checkpoint = fixture.write_checkpoint().unwrap();
+        let reopened = CertifiedState::open(checkpoint.get_path(), &fixture.model.compute_root(), 1).unwrap();
+        assert_eq!(reopened.get_supply(), fixture.state.get_supply());
+    }
+    let (mut replay, height) = (Replay::new(&fixture.state), fixture.model.height + 1);
+    let state_root = fixture.model.apply_outputs(&Outputs::new(Records::default(), Records::default()));
+    replay.append_block(height, &Outputs::new(Records::default(), [build_change(0, 7)].into_iter().collect())).unwrap();
+    assert!(matches!(replay.verify_state(&state_root), Err(StateError::RootMismatch { .. })));
 }
 
 #[test]

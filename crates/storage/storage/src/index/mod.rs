@@ -148,15 +148,20 @@ impl Index {
         replaced.iter().for_each(|(_, run)| run.mark_obsolete());
     }
 
-    fn remove_runs(&self, mut predicate: impl FnMut(&Run) -> bool) {
+    /// Returns whether it removed any.
+    fn remove_runs(&self, mut predicate: impl FnMut(&Run) -> bool) -> bool {
         let removed: Vec<_> = self.runs.lock().extract_if(.., |_, run| predicate(run)).collect();
         removed.iter().for_each(|(_, run)| run.mark_obsolete());
+        !removed.is_empty()
     }
 
     /// Drops the run that `result` reports as damaged, and then returns `None`.
     fn drop_damaged_run<T>(&self, result: Result<T>) -> Result<Option<T>> {
         match &result {
-            Err(StorageError::Damaged { path, .. }) => self.remove_runs(|run| run.get_path() == path),
+            // Of concurrent searches, only the one that removes the run reports it.
+            Err(StorageError::Damaged { path, .. }) if !self.remove_runs(|run| run.get_path() == path) => {
+                return Ok(None);
+            }
             Err(StorageError::Unreadable { path, offset }) => {
                 self.unreadable_pages.lock().entry(path.clone()).or_insert((offset / page::PAGE_BYTES, 0));
             }
@@ -266,9 +271,12 @@ impl Index {
         }
         sources.extend(unindexed.into_iter().flatten().map(|height| (height, Source::Block(height))));
         for (first_height, source) in sources {
+            // It usually holds every posting's height, and saves a search of `heights`.
+            let first_range = heights.overlapping(first_height..Height::MAX).next().cloned().unwrap_or_default();
             let mut visit_posting = |query_index, posting| {
                 let position = decode_position(posting, first_height);
-                if heights.contains(&position.height) && is_active(query_index) {
+                let is_searched = first_range.contains(&position.height) || heights.contains(&position.height);
+                if is_searched && is_active(query_index) {
                     remaining_counts[query_index].update(|count| count - 1);
                     visit(query_index, posting, position)
                 } else {

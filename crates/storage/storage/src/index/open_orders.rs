@@ -1,6 +1,7 @@
 //! The in-memory index of the window (V32): 8 bytes for each receipt whose bucket is still in the state.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::hash::BuildHasher;
 
 use hashbrown::{DefaultHashBuilder, HashTable};
@@ -14,11 +15,13 @@ const POSITION_BITS: u32 = HEIGHT_BITS + INDEX_BITS;
 /// Insertions per acquisition of the write lock, so that admission never waits for a whole block.
 const LOCK_CHUNK_SIZE: usize = 4096;
 
+/// The second, and the height's high bits.
+type TableKey = (Second, Height);
+
 #[derive(Default)]
 pub struct Tables {
-    /// By the second and the height's high bits. An entry holds a 29-bit fingerprint, the height's low bits, and the
-    /// receipt index.
-    by_second: BTreeMap<(Second, Height), HashTable<u64>>,
+    /// An entry holds a 29-bit fingerprint, the height's low bits, and the receipt index.
+    by_second: BTreeMap<TableKey, HashTable<u64>>,
     /// The sorted hash prefixes of the buckets whose blocks are not all stored. They identify used keys that have no
     /// entry in `by_second`.
     bucket_prefixes: BTreeMap<Second, Vec<u64>>,
@@ -45,11 +48,15 @@ impl Tables {
         self.hasher.hash_one(hash_prefix) >> POSITION_BITS << POSITION_BITS
     }
 
-    pub fn insert_order(&mut self, second: Second, hash_prefix: u64, Position { height, index }: Position) {
+    fn encode_order(&self, second: Second, hash_prefix: u64, Position { height, index }: Position) -> (TableKey, u64) {
         let position = truncate_bits(height, HEIGHT_BITS) << INDEX_BITS | u64::from(index);
-        let entry = self.compute_fingerprint(hash_prefix) | position;
-        let table = self.by_second.entry((clamp_second(second), height >> HEIGHT_BITS)).or_default();
-        table.insert_unique(hash_entry(&entry), entry, hash_entry);
+        ((clamp_second(second), height >> HEIGHT_BITS), self.compute_fingerprint(hash_prefix) | position)
+    }
+
+    fn insert_entries(&mut self, key: TableKey, entries: impl ExactSizeIterator<Item = u64>) {
+        let table = self.by_second.entry(key).or_default();
+        table.reserve(entries.len(), hash_entry);
+        entries.for_each(|entry| _ = table.insert_unique(hash_entry(&entry), entry, hash_entry));
     }
 
     /// The positions of the receipts that may have this key.
@@ -64,6 +71,32 @@ impl Tables {
                 index: truncate_bits(*entry, INDEX_BITS) as u32,
             })
         })
+    }
+}
+
+/// Builds tables without a lock. Consecutive orders of one second enter their table together, so it grows only once.
+pub struct OrderLoader {
+    tables: Tables,
+    key: TableKey,
+    /// Those of `key` that are not in `tables` yet.
+    entries: Vec<u64>,
+}
+
+impl OrderLoader {
+    #[inline]
+    pub fn insert_order(&mut self, second: Second, hash_prefix: u64, position: Position) {
+        let (key, entry) = self.tables.encode_order(second, hash_prefix, position);
+        if key != self.key {
+            self.flush_entries();
+            self.key = key;
+        }
+        self.entries.push(entry);
+    }
+
+    fn flush_entries(&mut self) {
+        if !self.entries.is_empty() {
+            self.tables.insert_entries(self.key, self.entries.drain(..));
+        }
     }
 }
 
@@ -82,11 +115,26 @@ impl OpenOrders {
         while additions.peek().is_some() {
             let mut tables = self.tables.write();
             for (index, key) in additions.by_ref().take(LOCK_CHUNK_SIZE) {
-                tables.insert_order(
-                    key.get_second(),
-                    get_hash_prefix(&key.get_id_hash().0),
-                    Position { height, index },
-                );
+                let hash_prefix = get_hash_prefix(&key.get_id_hash().0);
+                let (key, entry) = tables.encode_order(key.get_second(), hash_prefix, Position { height, index });
+                tables.insert_entries(key, std::iter::once(entry));
+            }
+        }
+    }
+
+    pub fn create_loader(&self) -> OrderLoader {
+        let tables = Tables { hasher: self.tables.read().hasher.clone(), ..Tables::default() };
+        OrderLoader { tables, key: TableKey::default(), entries: Vec::new() }
+    }
+
+    /// `loader` must come from [`Self::create_loader`] of this value.
+    pub fn merge_loader(&self, mut loader: OrderLoader) {
+        loader.flush_entries();
+        let mut tables = self.tables.write();
+        for (key, table) in loader.tables.by_second {
+            match tables.by_second.entry(key) {
+                Entry::Vacant(entry) => _ = entry.insert(table),
+                Entry::Occupied(_) => tables.insert_entries(key, table.into_iter()),
             }
         }
     }

@@ -123,6 +123,15 @@ pub fn build_orders_range(first_second: Second) -> Range<Posting> {
     build_order_range(&WindowKey::from_second(first_second)).start..Posting::MAX
 }
 
+/// Splits the orders from `seconds.start` on into at most `part_count` ranges with equal shares of `seconds`.
+pub fn split_orders_range(seconds: &Range<Second>, part_count: usize) -> impl Iterator<Item = Range<Posting>> + use<> {
+    let (start, end, part_count) = (seconds.start, seconds.end, part_count as u64);
+    let step = end.saturating_sub(start).div_ceil(part_count);
+    let locate_part =
+        move |index| if index < part_count { build_orders_range(start + index * step).start } else { Posting::MAX };
+    (0..part_count).map(move |index| locate_part(index)..locate_part(index + 1)).filter(|range| !range.is_empty())
+}
+
 /// Returns the second and the hash prefix of an order's posting.
 pub fn decode_order_key(posting: Posting) -> (Second, u64) {
     let (field, hash_prefix) = decode_id_key(posting);
@@ -187,4 +196,20 @@ pub fn build_postings(height: Height, receipts: &[Receipt]) -> Vec<Posting> {
             .extend(receipt.list_entries().map(|entry| encode_entry_key(entry.account, entry.entry_count) | position));
     }
     postings
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn parts_of_the_orders_range_cover_it_exactly_once() {
+        for (start, end) in [(100, 400), (100, 101), (100, 100), (100, 40), (0, Second::MAX / 1000)] {
+            for part_count in [1, 3, 4] {
+                let parts = Vec::from_iter(split_orders_range(&(start..end), part_count));
+                assert!(parts.len() <= part_count && parts.is_sorted_by(|left, right| left.end == right.start));
+                assert_eq!(parts[0].start..parts[parts.len() - 1].end, build_orders_range(start));
+            }
+        }
+    }
 }

@@ -5,15 +5,19 @@ use std::sync::atomic::Ordering;
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
-use qledger_state::{CertifiedState, CheckpointJob, Pacing};
+use qledger_state::{CheckpointJob, Pacing, Replay};
 use qledger_types::Height;
 
 use super::Shared;
-use crate::checkpoints::{CheckpointStore, Head, Schedule};
+use crate::checkpoints::{CheckpointStore, Head, MAX_IDLE_INTERVALS, Schedule};
 use crate::error::Result;
 
 /// A checkpoint's writes take half of the time since the previous one began, but no longer than this.
 const MAX_WRITE_DURATION: Duration = Duration::from_secs(20);
+/// A replay writes no checkpoint until it holds the changes of this many receipts, which take up to 1 GB, or of this many
+/// periods between idle checkpoints.
+const MAX_UNWRITTEN_RECEIPT_COUNT: usize = 1 << 23;
+const MAX_UNWRITTEN_PERIODS: u64 = 2;
 
 struct Writer {
     thread: JoinHandle<()>,
@@ -25,6 +29,9 @@ pub struct Checkpointer {
     schedule: Schedule,
     /// A checkpoint that fell due during the replay, and is not written yet.
     overdue: Option<(CheckpointJob, Arc<Head>)>,
+    /// The height and the receipt count of each replayed block above the newest written checkpoint.
+    unwritten_blocks: Vec<(Height, usize)>,
+    max_unwritten_block_count: u64,
     writer: Option<Writer>,
     last_start: Instant,
 }
@@ -35,32 +42,35 @@ impl Checkpointer {
         Self {
             schedule: Schedule::new(interval, head.tip.time_ms),
             overdue: None,
+            unwritten_blocks: Vec::new(),
+            max_unwritten_block_count: interval.saturating_mul(MAX_UNWRITTEN_PERIODS * MAX_IDLE_INTERVALS),
             writer: None,
             last_start: Instant::now(),
         }
     }
 
-    /// Leaves the last due checkpoint to the first commit. Writes earlier ones at once, which bounds the memory of a
-    /// long replay.
+    /// Leaves the last due checkpoint to the first commit. Writes an earlier one only to bound the memory of a long replay.
     pub fn record_replay(
         &mut self,
         store: &CheckpointStore,
-        state: &CertifiedState,
+        replay: &mut Replay,
         head: &Arc<Head>,
         receipt_count: usize,
     ) -> Result<()> {
-        if self.schedule.record_block(
-            head.tip.height,
-            head.tip.time_ms,
-            receipt_count,
-            state.get_summary().account_count,
-        ) {
-            if let Some((job, head)) = self.overdue.take() {
-                store.write_checkpoint(job, head, &Pacing::default())?;
-                store.remove_unused_files(true)?;
-            }
-            self.overdue = Some((state.begin_checkpoint()?, Arc::clone(head)));
+        let height = head.tip.height;
+        self.unwritten_blocks.push((height, receipt_count));
+        if !self.schedule.record_block(height, head.tip.time_ms, receipt_count, replay.get_account_count()) {
+            return Ok(());
         }
+        let state = replay.verify_state(&head.tip.result.state_root)?;
+        let is_over_limit = self.unwritten_blocks.len() as u64 >= self.max_unwritten_block_count
+            || self.unwritten_blocks.iter().map(|(_, count)| count).sum::<usize>() >= MAX_UNWRITTEN_RECEIPT_COUNT;
+        if let Some((job, head)) = self.overdue.take().filter(|_| is_over_limit) {
+            self.unwritten_blocks.retain(|(height, _)| *height > head.tip.height);
+            store.write_checkpoint(job, head, &Pacing::default())?;
+            store.remove_unused_files(true)?;
+        }
+        self.overdue = Some((state.begin_checkpoint()?, Arc::clone(head)));
         Ok(())
     }
 

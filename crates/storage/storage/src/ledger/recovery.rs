@@ -1,14 +1,16 @@
 //! Opening a ledger: load the newest usable checkpoint, replay the blocks after it, and start the threads.
 
+use std::iter;
 use std::ops::{ControlFlow, Range};
 use std::path::Path;
 use std::sync::Arc;
 
 use parking_lot::{Condvar, Mutex};
-use qledger_state::{CertifiedState, Checkpoint, StateSummary};
+use qledger_state::{CertifiedState, Checkpoint, Replay, StateSummary};
 use qledger_types::{
     CertifiedHeader, ChainVerifier, FinalizedBlock, Height, MAX_CLOCK_SKEW_MS, MembershipTransition, Second,
 };
+use rangemap::RangeSet;
 use rayon::prelude::*;
 use tokio::sync::watch;
 
@@ -24,8 +26,8 @@ use crate::cache::ByteCache;
 use crate::checkpoints::{CheckpointStore, Head, MAX_IDLE_INTERVALS};
 use crate::directory::{BATCH_DIRECTORY, INDEX_DIRECTORY};
 use crate::error::{Result, StorageError};
-use crate::index::posting::{build_orders_range, decode_order_key};
-use crate::index::{Index, LARGE_MERGE_SPANS, OpenOrders, Query};
+use crate::index::posting::{Posting, build_orders_range, decode_order_key, split_orders_range};
+use crate::index::{Index, LARGE_MERGE_SPANS, MERGE_FACTOR, OpenOrders, Query};
 use crate::manifest::{Manifest, list_lane_sequences};
 use crate::membership_log::MembershipLog;
 use crate::monitor::{Monitor, join_scoped};
@@ -236,22 +238,36 @@ impl Stores {
             self.load_window_buckets(open_orders, &state.get_checkpoint())?;
             self.ancestors.insert_tip(&head.tip)?;
             self.checkpoints.publish_checkpoint(state.get_checkpoint(), checkpoint_head);
+            let mut replay = Replay::new(&state);
             for finalized in receiver {
-                head = Arc::new(self.replay_block(&state, &head, &finalized)?);
-                checkpointer.record_replay(&self.checkpoints, &state, &head, finalized.outputs.get_receipts().len())?;
+                head = Arc::new(self.replay_block(&mut replay, &head, &finalized)?);
+                let receipt_count = finalized.outputs.get_receipts().len();
+                checkpointer.record_replay(&self.checkpoints, &mut replay, &head, receipt_count)?;
             }
+            replay.verify_state(&head.tip.result.state_root)?;
             join_scoped(loader).map(|()| (head, state))
         })?;
         read_window(&state.get_summary()).inspect(|window| open_orders.remove_buckets(window.get_first_second()));
         Ok(Recovered { head, state, checkpointer, open_orders })
     }
 
-    /// Ends before the first block that is absent, damaged or unreadable.
+    /// Ends before the first block that is absent, damaged or unreadable. Also indexes the last blocks, whose runs were
+    /// in memory, so that they are decoded only once.
     fn read_blocks_from(&self, first_height: Height) -> impl Iterator<Item = Result<FinalizedBlock>> {
-        let read_blocks = |start: Height| -> Vec<_> {
+        let stored = self.blocks.get_coverage().stored;
+        let last_heights =
+            stored.get(&first_height).map(|heights| heights.end.saturating_sub(MERGE_FACTOR)..heights.end);
+        let unindexed = self.index.subtract_indexed(last_heights.into_iter().collect());
+        let read_block = move |height: &Height| {
+            let Some(finalized) = self.blocks.read_block(*height)? else { return Ok(None) };
+            if unindexed.contains(height) {
+                self.index.index_block(*height, finalized.outputs.get_receipts())?;
+            }
+            Ok(Some(finalized))
+        };
+        let read_blocks = move |start: Height| -> Vec<_> {
             let heights = (start..).take(REPLAY_QUEUE_LENGTH).take_while(|height| self.blocks.has_block(*height));
-            let mut blocks: Vec<_> =
-                Vec::from_iter(heights).par_iter().map(|height| self.blocks.read_block(*height)).collect();
+            let mut blocks: Vec<_> = Vec::from_iter(heights).par_iter().map(&read_block).collect();
             blocks.resize_with(REPLAY_QUEUE_LENGTH, || Ok(None));
             blocks
         };
@@ -259,14 +275,14 @@ impl Stores {
     }
 
     /// Recomputes the registry, so that no block has to store it, and completes what a crash interrupted.
-    fn replay_block(&self, state: &CertifiedState, parent: &Head, finalized: &FinalizedBlock) -> Result<Head> {
+    fn replay_block(&self, replay: &mut Replay, parent: &Head, finalized: &FinalizedBlock) -> Result<Head> {
         let FinalizedBlock { block, certificate, outputs, .. } = finalized;
         let (height, result) = (block.header.height, certificate.value.result);
         let verifier = ChainVerifier(self.options.directory.get_chain_id());
         let registry = qledger_registry::check_block(&parent.tip, &verifier, block).map_err(|error| {
             StorageError::State(format!("stored block {height} does not extend its parent: {error}"))
         })?;
-        state.apply_outputs(height, outputs, &result.state_root)?;
+        replay.append_block(height, outputs)?;
         let head = Head {
             tip: Arc::new(qledger_registry::build_tip(&block.header, result, registry)),
             certified: Some(CertifiedHeader { header: block.header.clone(), certificate: certificate.clone() }),
@@ -295,29 +311,45 @@ impl Stores {
         let stored = self.blocks.get_coverage().stored;
         let mut heights = stored.iter().rev().flat_map(|heights| (heights.start..heights.end.min(height + 1)).rev());
         let newest = heights.find_map(|height| self.blocks.read_times(height).transpose()).transpose()?;
-        let Some(first_second) = newest.and_then(|times| Some(times.window?.get_first_second())) else { return Ok(()) };
-        let heights = self.find_heights_since(first_second, height)?;
-        let (mut tables, queries) =
-            (open_orders.tables.write(), [Query { postings: build_orders_range(first_second), heights }]);
-        // Each repetition has one damaged run or block less. Orders that it inserts again are harmless.
-        loop {
-            let mut heights = self.blocks.get_coverage().stored;
-            heights.remove(0..queries[0].heights.start);
-            heights.remove(height + 1..Height::MAX);
+        let Some((window, time_ms)) = newest.and_then(|times| Some((times.window?, times.time_ms))) else {
+            return Ok(());
+        };
+        let seconds = window.get_first_second()..time_ms / 1000;
+        let heights = self.find_heights_since(seconds.start, height)?;
+        let search_part = |(postings, searched): &(Range<Posting>, RangeSet<Height>)| {
+            let (mut loader, queries) =
+                (open_orders.create_loader(), [Query { postings: postings.clone(), heights: heights.clone() }]);
             let search =
-                self.index.visit_postings(&self.blocks, &heights, &queries, u64::MAX, |_, posting, position| {
+                self.index.visit_postings(&self.blocks, searched, &queries, u64::MAX, |_, posting, position| {
                     let (second, hash_prefix) = decode_order_key(posting);
-                    tables.insert_order(second, hash_prefix, position);
+                    loader.insert_order(second, hash_prefix, position);
                     ControlFlow::Continue(())
                 });
-            match search {
-                Ok(Some(())) => return Ok(()),
-                Ok(None) => {}
+            Ok(search?.map(|()| open_orders.merge_loader(loader)))
+        };
+        // Each repetition has one damaged run or block less. Orders that it inserts again are harmless.
+        loop {
+            let mut indexed = self.blocks.get_coverage().stored;
+            indexed.remove(0..heights.start);
+            indexed.remove(height + 1..Height::MAX);
+            let unindexed = self.index.subtract_indexed(indexed.clone());
+            unindexed.iter().for_each(|heights| indexed.remove(heights.clone()));
+            let by_second =
+                split_orders_range(&seconds, rayon::current_num_threads()).map(|postings| (postings, indexed.clone()));
+            let by_height = (unindexed.into_iter().flatten())
+                .map(|height| (build_orders_range(seconds.start), RangeSet::from_iter(iter::once(height..height + 1))));
+            let searches: Vec<Result<_>> =
+                Vec::from_iter(by_second.chain(by_height)).par_iter().map(search_part).collect();
+            if searches.iter().any(|search| matches!(search, Ok(None))) {
+                continue;
+            }
+            match searches.into_iter().find_map(Result::err) {
+                None => return Ok(()),
                 // A start cannot wait for a bad sector.
-                Err(ref error @ StorageError::Unreadable { ref path, .. }) if self.index.has_run(path) => {
+                Some(ref error @ StorageError::Unreadable { ref path, .. }) if self.index.has_run(path) => {
                     self.index.drop_run(path, error);
                 }
-                Err(error) => return Err(error),
+                Some(error) => return Err(error),
             }
         }
     }

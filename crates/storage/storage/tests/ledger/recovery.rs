@@ -71,6 +71,23 @@ fn a_torn_tail_or_a_flipped_bit_anywhere_leaves_a_correct_prefix() {
     assert_eq!(Vec::from_iter(recovered_heights), [0, 1, 2, 3]);
 }
 
+#[test]
+fn test_bug_3461_replay_leaves_only_its_last_due_checkpoint_to_the_first_commit() {
+    let (mut chain, mut node) = (Chain::new(0), Node::new());
+    for receipt_count in [50_000, 50_000, 0] {
+        chain.time_offset_ms += 1000;
+        chain.append_block(receipt_count, 10, Vec::new());
+    }
+    node.commit_blocks(&node.open_ledger(&chain), &chain, 1..=2);
+    // Heights 1 and 2 are now due.
+    node.settings.checkpoint_interval = 1;
+    let ledger = node.open_ledger(&chain);
+    let list_heights = || Vec::from_iter(ledger.list_checkpoints().iter().map(|served| served.head.tip.height));
+    assert_eq!(list_heights(), [0]);
+    node.commit_blocks(&ledger, &chain, 3..=3);
+    wait_until("the last due checkpoint is written", || list_heights() == [2, 0]);
+}
+
 /// Makes any later damage to a checkpoint file exceed what can be repaired.
 fn remove_parity(node: &Node) {
     let paths = node.list_files("checkpoints").into_iter();
