@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use anyhow::Result;
 use crossbeam_channel::{Receiver, Select};
@@ -134,6 +135,7 @@ impl Driver {
             (Input::StartReplica(ledger, sync_commands), _) => {
                 let (sender, receiver) = crossbeam_channel::unbounded();
                 self.local_events = receiver;
+                self.node.inbox.has_replica.store(true, Ordering::SeqCst);
                 let session =
                     self.session.insert(ReplicaSession::start(self.node.clone(), ledger, sender, sync_commands)?);
                 self.connected_peers.iter().try_for_each(|peer| session.process_event(Event::PeerConnected(*peer)))?;
@@ -149,6 +151,7 @@ impl Driver {
                 self.held_intake.drain(..).try_for_each(|(event, _permit)| session.process_event(event))
             }
             (Input::StopReplica(acknowledgement), _) => {
+                self.node.inbox.has_replica.store(false, Ordering::SeqCst);
                 let local_events = std::mem::replace(&mut self.local_events, crossbeam_channel::never());
                 let resubmitted =
                     local_events.try_iter().filter(|event| matches!(event, Event::Intake(_) | Event::Resubmitted(_)));

@@ -1,6 +1,7 @@
 //! The replica thread's queues. The channels are unbounded; each producer holds a permit that bounds its share.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use crossbeam_channel::{Receiver, Sender, unbounded};
 use qledger_replica::Event;
@@ -31,6 +32,8 @@ pub struct Inbox {
     control: Sender<Input>,
     bulk: Sender<Input>,
     intake_permits: Arc<Semaphore>,
+    /// While it is false, the replica thread drops the peers' bulk messages.
+    pub has_replica: AtomicBool,
 }
 
 pub struct InboxReceivers {
@@ -42,7 +45,8 @@ impl Inbox {
     pub fn new() -> (Self, InboxReceivers) {
         let ((control, control_receiver), (bulk, bulk_receiver)) = (unbounded(), unbounded());
         let intake_permits = Arc::new(Semaphore::new(MAX_QUEUED_INTAKE));
-        (Self { control, bulk, intake_permits }, InboxReceivers { control: control_receiver, bulk: bulk_receiver })
+        let inbox = Self { control, bulk, intake_permits, has_replica: false.into() };
+        (inbox, InboxReceivers { control: control_receiver, bulk: bulk_receiver })
     }
 
     /// The input is dropped if the replica thread has ended, which happens only when the node is stopping.

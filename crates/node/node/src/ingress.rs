@@ -1,6 +1,7 @@
 //! Decodes peers' messages and queues them, within a byte budget per peer and channel and a control message rate.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Instant;
 
 use bytes::Bytes;
@@ -87,6 +88,10 @@ impl Ingress {
                             return;
                         }
                     }
+                }
+                // N20: no replica would get the result, and the signatures would take cores from the ledger's start.
+                if !node.inbox.has_replica.load(Ordering::SeqCst) {
+                    return;
                 }
                 let (node, generation) = (node.clone(), node.verification.get_generation());
                 self.node.verification.verify_message(peer, message, move |verdict| match verdict {

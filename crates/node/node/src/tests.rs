@@ -5,6 +5,7 @@ use std::io::ErrorKind;
 use std::net::TcpListener;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
@@ -164,6 +165,7 @@ async fn forged_or_replayed_batches_do_not_use_the_owners_budget() {
         let fixture =
             Fixture::start_with_threads(ThreadConfig { verification: 0, ..ThreadConfig::from_core_count(1) }).await;
         let node = &fixture.node;
+        node.inbox.has_replica.store(true, Ordering::SeqCst);
         let ingress = crate::ingress::Ingress::new(node.clone(), crate::sync_server::SyncServer::start(node).unwrap());
         let relay_batch = async |relay, chain_id, payload_byte| {
             let transactions = Records::from_bytes(vec![payload_byte; 4096 * size_of::<Transaction>()]).unwrap();
@@ -177,6 +179,22 @@ async fn forged_or_replayed_batches_do_not_use_the_owners_budget() {
         let queued_count = node.verification.count_queued_transactions();
         relay_batch(2, node.chain_id, 2).await;
         assert_eq!(node.verification.count_queued_transactions(), queued_count + 4096, "is_forged is {is_forged}");
+    }
+}
+
+#[tokio::test]
+async fn test_bug_3460_node_without_a_replica_queues_no_batch_for_verification() {
+    let fixture =
+        Fixture::start_with_threads(ThreadConfig { verification: 0, ..ThreadConfig::from_core_count(1) }).await;
+    let (node, owner_key) = (&fixture.node, derive_validator_key(1));
+    let ingress = crate::ingress::Ingress::new(node.clone(), crate::sync_server::SyncServer::start(node).unwrap());
+    let transactions = Records::from_bytes(vec![1; 10 * size_of::<Transaction>()]).unwrap();
+    let batch = Batch::seal(&node.chain_id, &owner_key, 1, LaneTip::EMPTY, transactions).into();
+    let bytes = Bytes::from(encode(&Message::RelayedBatch(RelayedBatch { targets: Vec::new(), batch })));
+    for (has_replica, expected_count) in [(false, 0), (true, 10)] {
+        node.inbox.has_replica.fetch_or(has_replica, Ordering::SeqCst);
+        ingress.handle_message(owner_key.get_public_key(), Channel::Bulk, bytes.clone()).await;
+        assert_eq!(node.verification.count_queued_transactions(), expected_count);
     }
 }
 
