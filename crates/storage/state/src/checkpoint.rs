@@ -9,7 +9,7 @@ use std::sync::{Arc, OnceLock, Weak};
 
 use parking_lot::Mutex;
 use qledger_types::merkle::{self, GROUP_SIZE};
-use qledger_types::{Account, Hash, Height, Hold, IdHash, Record, Records, Second, TransactionHash};
+use qledger_types::{Account, Hash, Height, IdHash, Record, Records, Second, TransactionHash};
 use zerocopy::{FromZeros, IntoBytes};
 
 use crate::export::ImportFile;
@@ -18,7 +18,7 @@ use crate::manifest_file::{ManifestFile, is_manifest};
 use crate::piece::{self, KEY_BYTES, MappedFile, Piece, PieceKind, RECORD_BYTES, VALUE_BYTES};
 use crate::shard::{SHARD_ACCOUNTS, SHARD_DEPTH};
 use crate::workers::Workers;
-use crate::{HoldTable, Layout, Manifest, RepairHandler, RepairRequest, StateError, StateSummary};
+use crate::{Layout, Manifest, RepairHandler, RepairRequest, StateError, StateSummary};
 
 /// A failing disk can damage a piece again between its repair and the next read.
 const MAX_REPAIR_COUNT: usize = 8;
@@ -293,14 +293,6 @@ impl Checkpoint {
         self.locate_chunks(kind).map(|index| {
             Ok(Records::from_bytes(self.read_chunk(index)?.unwrap_or_default()).expect("a chunk holds whole records"))
         })
-    }
-
-    pub fn read_holds(&self) -> Result<HoldTable, StateError> {
-        let mut table = HoldTable::default();
-        for slots in self.read_records::<Hold>(ChunkKind::Holds) {
-            table.append_slots(&slots?);
-        }
-        Ok(table)
     }
 
     /// A bucket of the replay window. Empty if it did not exist at this height.

@@ -7,6 +7,8 @@ use qledger_types::merkle::{self, GROUP_SIZE, RecordProof, RecordTree};
 use qledger_types::{AccountId, Hash, HashTag, Hold, HoldChange, PaymentId};
 use zerocopy::FromZeros;
 
+use crate::workers::Workers;
+
 /// Both are powers of two, so that every full node is a complete subtree of E14.
 const PAGE_SLOTS: usize = 64;
 const BRANCH_WIDTH: usize = 8;
@@ -62,6 +64,24 @@ impl Node {
     }
 }
 
+/// The subtree of one chunk of a checkpoint.
+pub(crate) struct HoldChunk(Node);
+
+impl HoldChunk {
+    pub fn new(slots: &[Hold]) -> Self {
+        let mut node = Node::EMPTY;
+        node.apply_changes(
+            CHUNK_LEVEL,
+            &Vec::from_iter((0..).zip(slots).map(|(index, hold)| build_change(index, hold))),
+        );
+        Self(node)
+    }
+
+    pub fn get_root(&self) -> Hash {
+        self.0.root
+    }
+}
+
 #[derive(Clone)]
 pub struct HoldTable {
     top: Arc<Node>,
@@ -75,17 +95,25 @@ impl Default for HoldTable {
 }
 
 impl HoldTable {
+    /// Every chunk but the last is full.
+    pub(crate) fn from_chunks(chunks: Vec<HoldChunk>, slot_count: usize) -> Self {
+        let build_branch = |children: &[Arc<Node>]| {
+            let branch = Node { children: children.to_vec(), ..Node::EMPTY };
+            Arc::new(Node { root: merkle::compute_root(&branch.list_child_roots()), ..branch })
+        };
+        let mut nodes = Vec::from_iter(chunks.into_iter().map(|chunk| Arc::new(chunk.0)));
+        for _ in CHUNK_LEVEL..DEPTH {
+            nodes = nodes.chunks(BRANCH_WIDTH).map(build_branch).collect();
+        }
+        nodes.pop().map_or_else(Self::default, |top| Self { top, slot_count })
+    }
+
     /// `changes` must ascend and leave no gap after the last slot.
     pub(crate) fn apply_changes(&mut self, changes: &[HoldChange]) {
         if let Some(last) = changes.last() {
             Arc::make_mut(&mut self.top).apply_changes(DEPTH, changes);
             self.slot_count = self.slot_count.max(get_slot_index(last) + 1);
         }
-    }
-
-    pub(crate) fn append_slots(&mut self, slots: &[Hold]) {
-        let indexes = self.slot_count as u32..;
-        self.apply_changes(&Vec::from_iter(indexes.zip(slots).map(|(index, hold)| build_change(index, hold))));
     }
 
     pub fn get_slot_count(&self) -> u64 {
@@ -179,17 +207,23 @@ pub(crate) struct SlotIndexes {
 }
 
 impl SlotIndexes {
-    pub fn from_table(table: &HoldTable) -> Self {
-        let mut indexes = Self::default();
-        (0..).zip(table.list_slots()).for_each(|(index, slot)| indexes.insert_slot(index, slot));
-        indexes
+    /// Builds each map in bulk, which is several times faster than one insertion for each slot.
+    pub fn from_table(table: &HoldTable, workers: &Workers) -> Self {
+        let list_slots = || (0..).zip(table.list_slots());
+        let list_ids = || list_slots().filter_map(|(index, slot)| Some((slot.get_slot_id()?, index)));
+        let index_ids = || {
+            let mut by_id = HashMap::with_capacity(list_ids().count());
+            by_id.extend(list_ids());
+            by_id
+        };
+        let index_expiries = || list_slots().filter_map(|(index, slot)| build_expiry_entry(index, slot)).collect();
+        let (by_id, senders_by_expiry) = workers.run_both(table.slot_count, index_ids, index_expiries);
+        Self { by_id, senders_by_expiry }
     }
 
     fn insert_slot(&mut self, index: u32, slot: &Hold) {
         self.by_id.extend(slot.get_slot_id().map(|id| (id, index)));
-        if slot.get_id().is_some() && slot.expires_ms != 0 {
-            self.senders_by_expiry.insert((slot.expires_ms.get(), index), slot.from.get());
-        }
+        self.senders_by_expiry.extend(build_expiry_entry(index, slot));
     }
 
     pub fn get_index(&self, id: &PaymentId) -> Option<u32> {
@@ -210,6 +244,10 @@ impl SlotIndexes {
         }
         changes.iter().for_each(|change| self.insert_slot(change.slot_index.get(), &change.hold));
     }
+}
+
+fn build_expiry_entry(slot_index: u32, slot: &Hold) -> Option<((u64, u32), AccountId)> {
+    (slot.get_id().is_some() && slot.expires_ms != 0).then(|| ((slot.expires_ms.get(), slot_index), slot.from.get()))
 }
 
 fn build_change(slot_index: u32, hold: &Hold) -> HoldChange {
@@ -245,9 +283,10 @@ mod tests {
     fn root_and_proofs_match_a_plain_list() {
         let build_hold = |amount: u64| Hold { amount: amount.into(), ..Hold::new_zeroed() };
         let (mut table, mut slots) = (HoldTable::default(), Vec::new());
-        for slot_count in [0, 1, 9, 64, 65, 512, 513, 4097, 5000, 70_000] {
+        for slot_count in [0, 1, 9, 64, 65, 512, 513, 4097, 5000, 70_000, 270_000] {
             let added: Vec<_> = (slots.len() as u64..slot_count).map(build_hold).collect();
-            table.append_slots(&added);
+            let indexes = slots.len() as u32..;
+            table.apply_changes(&Vec::from_iter(indexes.zip(&added).map(|(index, hold)| build_change(index, hold))));
             slots.extend(added);
             let (snapshot, earlier_slots) = (table.clone(), slots.clone());
             let changes: Vec<_> = (0..slot_count as u32)
@@ -258,6 +297,10 @@ mod tests {
             table.apply_changes(&changes);
 
             let root = merkle::commit_records(HashTag::Holds, &slots, GROUP_SIZE);
+            assert_eq!(table.compute_root(), root);
+            // The next round changes a table that was loaded.
+            let chunks = slots.chunks(count_slots(CHUNK_LEVEL)).map(HoldChunk::new).collect();
+            table = HoldTable::from_chunks(chunks, slots.len());
             assert_eq!(table.compute_root(), root);
             let compute_chunk_root = |chunk| merkle::compute_root(&merkle::hash_leaves(chunk, GROUP_SIZE));
             assert!(table.list_chunk_roots().eq(slots.chunks(count_slots(CHUNK_LEVEL)).map(compute_chunk_root)));

@@ -10,12 +10,13 @@ use std::time::Duration;
 use parking_lot::{Condvar, Mutex, RwLock};
 use qledger_types::merkle::{self, GROUP_SIZE, RecordProof};
 use qledger_types::{Account, AccountId, CreditRecord, Hash, Height, Hold, PaymentId, WriteSet};
+use zerocopy::FromBytes;
 
 use crate::block_changes::{BlockChanges, merge_changes};
 use crate::branches::{OpenedCounts, find_opening_member};
 use crate::checkpoint::OpenedChunk;
 use crate::delta::{Delta, SharedShard, get_id};
-use crate::holds::{HeldAmounts, SlotIndexes, get_slot_index};
+use crate::holds::{HeldAmounts, HoldChunk, SlotIndexes, get_slot_index};
 use crate::layout::ChunkKind;
 use crate::node_memory::NodeMemory;
 use crate::piece::RECORD_BYTES;
@@ -112,7 +113,7 @@ impl CertifiedState {
             load_chunk(chunk, &memories)
         })?;
         let workers = Workers::new(thread_count)?;
-        let (mut shards, mut bucket_chunks) = (Vec::new(), Vec::new());
+        let (mut shards, mut bucket_chunks, mut hold_chunks) = (Vec::new(), Vec::new(), Vec::new());
         let (mut opened_counts, mut balance_sum) = ([0; _], 0);
         for (chunk, root) in chunks.into_iter().zip(&checkpoint.get_manifest().chunk_roots) {
             match chunk {
@@ -122,11 +123,17 @@ impl CertifiedState {
                     balance_sum += balances;
                 }
                 LoadedChunk::Hashes(chunk) => bucket_chunks.push((*root, chunk)),
-                LoadedChunk::Holds => {}
+                LoadedChunk::Holds(chunk) => hold_chunks.push(chunk),
             }
         }
         let windows = Mutex::new(Windows::new(&checkpoint.get_manifest().layout, bucket_chunks));
-        let holds = checkpoint.read_holds()?;
+        let slot_count = checkpoint.get_manifest().layout.locate_holds().len() / RECORD_BYTES;
+        let holds = HoldTable::from_chunks(hold_chunks, slot_count);
+        let (held_amounts, slot_indexes) = workers.run_both(
+            slot_count,
+            || HeldAmounts::from_table(&holds),
+            || SlotIndexes::from_table(&holds, &workers),
+        );
         let summary = checkpoint.get_summary();
         let head = RwLock::new(Head {
             summary,
@@ -134,8 +141,8 @@ impl CertifiedState {
             supply: summary.auxiliary.map_or(balance_sum, |auxiliary| auxiliary.supply.into()),
             top_levels: build_top_levels(checkpoint.get_manifest().chunk_roots[..shards.len()].to_vec()),
             shards: Arc::new(shards.into_iter().map(|shard| Arc::new(RwLock::new(shard))).collect()),
-            held_amounts: HeldAmounts::from_table(&holds),
-            slot_indexes: SlotIndexes::from_table(&holds),
+            held_amounts,
+            slot_indexes,
             holds,
             checkpoint: Arc::new(checkpoint),
             deltas: Arc::default(),
@@ -309,7 +316,7 @@ enum LoadedChunk {
         balances: u128,
     },
     Hashes(BucketChunk),
-    Holds,
+    Holds(HoldChunk),
 }
 
 /// Each shard takes its own of `memories`.
@@ -337,7 +344,10 @@ fn load_chunk(chunk: OpenedChunk, memories: &OnceLock<Vec<Mutex<Option<NodeMemor
             let (root, chunk) = BucketChunk::load(chunk);
             (root, LoadedChunk::Hashes(chunk))
         }
-        ChunkKind::Holds => (merkle::compute_root(&chunk.leaves), LoadedChunk::Holds),
+        ChunkKind::Holds => {
+            let chunk = HoldChunk::new(<[Hold]>::ref_from_bytes(chunk.bytes).expect("a chunk holds whole slots"));
+            (chunk.get_root(), LoadedChunk::Holds(chunk))
+        }
     }
 }
 
