@@ -77,3 +77,55 @@ The live heap is flat from minute 8 on, so the later growth is fragmentation in 
 short-lived large ones. Without them a second run levelled off at 697 MiB. The remaining 240 MiB of free heap were not pursued.
 
 At the plateau the checkpoints held 960 MB of base, 613 of windows, 327 of values, 132 of changes and 66 of parity.
+
+## Every node restarts at peak
+
+Every node was killed at 60,000 transfers/s, with 40M accounts and four cores each. The targets are 8 s without a block, and 15 s until the last first vote.
+One run each of `794929cc`, before the changes below (measured). The figures are seconds after the kill, as half / 90% / the last of the machines.
+
+| | 16 machines | 320 machines |
+|---|---|---|
+| Checkpoint verified | 1.7 / 2.5 / 7.3 | 2.6 / 3.5 / 6.9 |
+| Replica started | 3.8 / 4.8 / 15.7 | 4.3 / 6.1 / 20.3 |
+| Primary imported | 4.4 / 6.4 / 19.2 | 5.3 / 8.6 / 24.3 |
+| First vote | 5.4 / 14.2 / 25.9 | 7.9 / 19.2 / four not within 65 |
+| No block | 5.8 | 10.9 |
+
+A start is bound by CPU time. The last of the 16 had lost 60% of its time to its host, and spent half of the rest on signatures that nothing used ([3460](bugs/3460-starting-node-verifies-batches.md)).
+At 100,000/s, the last ones had long replays that wrote a checkpoint ([3461](bugs/3461-replay-writes-checkpoints.md)).
+
+### One node's start
+
+A node on four cores, without peers, with 40M accounts, 19M orders in its window, and 49 blocks with about 1.6M transfers to replay. Three alternating runs (measured).
+
+| | `794929cc` | Now |
+|---|---|---|
+| Seconds until the replica starts | 4.0; 3.1; 3.2 | 2.1; 2.0; 2.0 |
+| Seconds until `flat` has the certified root | 5.1; 4.0; 4.1 | 2.9; 2.9; 2.9 |
+| The node's CPU seconds | 10.7; 9.0; 9.4 | 7.2; 6.9; 6.7 |
+
+Three earlier pairs, beside other tests, took 7.0, 4.7 and 5.7 s against 3.8, 3.1 and 2.9 s. The changes were built together. Each one's gain is its threads' CPU time in those profiles.
+
+| Change | CPU seconds, before and after |
+|---|---|
+| The replay merges the account changes up to each due checkpoint. Each delta enters the tree while its nodes are in the cache | 2.4, then 1.1 or less |
+| The open orders load in parallel by second, and each table grows once. The last blocks are indexed while they are decoded, instead of being decoded again | With the decoding: 3.7, of which 2.1 ran on one thread. Then 2.6, of which 0.5 do |
+| No signature is verified without a replica | Nothing without peers. It would have saved the slowest of the 16 machines 10.3 (from its samples) |
+| A replay omits the earlier due checkpoints | Not measured |
+
+The replay now compares the root with the certified one at each due checkpoint and at its end, instead of after each block. Each block's outputs are still compared with its certificate.
+
+**The limit.** Hashing takes about 2.3 CPU seconds, and the first use of memory 1.2 to 2.0: 1 s on four cores. All of today's work, with one import of 1.6 CPU seconds, would take 2.1 s if no part were serial.
+The serial parts are the process's start, the export (0.2 s) and a `fork` for each executor, guard and program check (0.3 s in all). A cross-check's import follows, and the network then waits 1 s for absent validators (C18).
+
+### Not changed
+
+| Option | Why not |
+|---|---|
+| Import during the replay | The cores are busy in both, and the executor would then have to catch up |
+| Load the open orders after the first vote | It gains at most 0.3 s (calculated), and admission would wait instead |
+| Checkpoints at different times | They do coincide, and blocks in them took a median of 269 ms against 228 (16 machines, including the time after a backlog). But a node writes for over half of the time, so every quorum would still have a writer. Joiners need equal heights |
+| Delay the first checkpoint after a start | A wrong guess. Its thread took 2 to 3% of the late machines |
+
+**What remains.** Some machines had their executors ready and voted only 4 to 8 s later. Their hosts took 20 to 40% of their time, so they executed the backlog's blocks of 100,000 transfers after the quorum had finalized them.
+The four of 320 that never voted were already 12 to 71 blocks behind at the kill. In the one whose log was read, block sync, backfill and state sync then timed out side by side.
