@@ -86,7 +86,7 @@ One run each of `794929cc`, before the changes below (measured). The figures are
 | | 16 machines | 320 machines |
 |---|---|---|
 | Checkpoint verified | 1.7 / 2.5 / 7.3 | 2.6 / 3.5 / 6.9 |
-| Replica started | 3.8 / 4.8 / 15.7 | 4.3 / 6.1 / 20.3 |
+| Replica started | 3.9 / 4.8 / 15.7 | 4.3 / 6.1 / 20.3 |
 | Primary imported | 4.4 / 6.4 / 19.2 | 5.3 / 8.6 / 24.3 |
 | First vote | 5.4 / 14.2 / 25.9 | 7.9 / 19.2 / four not within 65 |
 | No block | 5.8 | 10.9 |
