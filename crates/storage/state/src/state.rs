@@ -10,12 +10,13 @@ use std::time::Duration;
 use parking_lot::{Condvar, Mutex, RwLock};
 use qledger_types::merkle::{self, GROUP_SIZE, RecordProof};
 use qledger_types::{Account, AccountId, CreditRecord, Hash, Height, Hold, PaymentId, WriteSet};
+use zerocopy::FromBytes;
 
 use crate::block_changes::{BlockChanges, merge_changes};
 use crate::branches::{OpenedCounts, find_opening_member};
 use crate::checkpoint::OpenedChunk;
 use crate::delta::{Delta, SharedShard, get_id};
-use crate::holds::{HeldAmounts, SlotIndexes};
+use crate::holds::{HeldAmounts, HoldChunk, SlotIndexes, get_slot_index};
 use crate::layout::ChunkKind;
 use crate::node_memory::NodeMemory;
 use crate::piece::RECORD_BYTES;
@@ -77,7 +78,7 @@ pub(crate) struct Shared {
     /// The height that readers see, for [`CertifiedState::wait_for_height`].
     pub visible_height: (Mutex<Height>, Condvar),
     pub has_checkpoint_job: AtomicBool,
-    /// One for each block after the checkpoint, or `None` once checkpoints are disabled. Locked last.
+    /// Those of the blocks after the checkpoint, in order, or `None` once checkpoints are disabled. Locked last.
     pub block_changes: Mutex<Option<Vec<Arc<BlockChanges>>>>,
 }
 
@@ -112,7 +113,7 @@ impl CertifiedState {
             load_chunk(chunk, &memories)
         })?;
         let workers = Workers::new(thread_count)?;
-        let (mut shards, mut bucket_chunks) = (Vec::new(), Vec::new());
+        let (mut shards, mut bucket_chunks, mut hold_chunks) = (Vec::new(), Vec::new(), Vec::new());
         let (mut opened_counts, mut balance_sum) = ([0; _], 0);
         for (chunk, root) in chunks.into_iter().zip(&checkpoint.get_manifest().chunk_roots) {
             match chunk {
@@ -122,11 +123,17 @@ impl CertifiedState {
                     balance_sum += balances;
                 }
                 LoadedChunk::Hashes(chunk) => bucket_chunks.push((*root, chunk)),
-                LoadedChunk::Holds => {}
+                LoadedChunk::Holds(chunk) => hold_chunks.push(chunk),
             }
         }
         let windows = Mutex::new(Windows::new(&checkpoint.get_manifest().layout, bucket_chunks));
-        let holds = checkpoint.read_holds()?;
+        let slot_count = checkpoint.get_manifest().layout.locate_holds().len() / RECORD_BYTES;
+        let holds = HoldTable::from_chunks(hold_chunks, slot_count);
+        let (held_amounts, slot_indexes) = workers.run_both(
+            slot_count,
+            || HeldAmounts::from_table(&holds),
+            || SlotIndexes::from_table(&holds, &workers),
+        );
         let summary = checkpoint.get_summary();
         let head = RwLock::new(Head {
             summary,
@@ -134,8 +141,8 @@ impl CertifiedState {
             supply: summary.auxiliary.map_or(balance_sum, |auxiliary| auxiliary.supply.into()),
             top_levels: build_top_levels(checkpoint.get_manifest().chunk_roots[..shards.len()].to_vec()),
             shards: Arc::new(shards.into_iter().map(|shard| Arc::new(RwLock::new(shard))).collect()),
-            held_amounts: HeldAmounts::from_table(&holds),
-            slot_indexes: SlotIndexes::from_table(&holds),
+            held_amounts,
+            slot_indexes,
             holds,
             checkpoint: Arc::new(checkpoint),
             deltas: Arc::default(),
@@ -283,7 +290,7 @@ impl CertifiedState {
         let windows = self.shared.windows.lock();
         let head = self.shared.head.read();
         let blocks = self.shared.list_block_changes();
-        let (summary, checkpoint, holds) = (head.summary, Arc::clone(&head.checkpoint), head.holds.clone());
+        let (summary, checkpoint) = (head.summary, Arc::clone(&head.checkpoint));
         let frozen = windows.freeze_buckets();
         drop((head, windows));
         let layout = &checkpoint.get_manifest().layout;
@@ -293,9 +300,10 @@ impl CertifiedState {
             let write_set = WriteSet { new_height: layout.height, ..WriteSet::default() };
             return MergedWriteSet { state_root: checkpoint.get_state_root(), checkpoint, write_set };
         }
-        let mut changes = Vec::new();
+        let (mut changes, mut hold_changes) = (Vec::new(), Vec::new());
         merge_changes(&blocks, |block| &block.accounts, get_id, |_, change| changes.push(*change));
-        let write_set = WriteSet { changes, hold_changes: holds.list_changes(), ..frozen.build_write_set(&summary) };
+        merge_changes(&blocks, |block| &block.holds, get_slot_index, |_, change| hold_changes.push(*change));
+        let write_set = WriteSet { changes, hold_changes, ..frozen.build_write_set(&summary) };
         MergedWriteSet { checkpoint, state_root: summary.state_root, write_set }
     }
 }
@@ -308,7 +316,7 @@ enum LoadedChunk {
         balances: u128,
     },
     Hashes(BucketChunk),
-    Holds,
+    Holds(HoldChunk),
 }
 
 /// Each shard takes its own of `memories`.
@@ -336,7 +344,10 @@ fn load_chunk(chunk: OpenedChunk, memories: &OnceLock<Vec<Mutex<Option<NodeMemor
             let (root, chunk) = BucketChunk::load(chunk);
             (root, LoadedChunk::Hashes(chunk))
         }
-        ChunkKind::Holds => (merkle::compute_root(&chunk.leaves), LoadedChunk::Holds),
+        ChunkKind::Holds => {
+            let chunk = HoldChunk::new(<[Hold]>::ref_from_bytes(chunk.bytes).expect("a chunk holds whole slots"));
+            (chunk.get_root(), LoadedChunk::Holds(chunk))
+        }
     }
 }
 
