@@ -25,6 +25,7 @@ use crate::node::Node;
 const DAMAGE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Block sync is preferred while it advances, because opening the ledger again restarts the replica.
 const REPLAY_STALL_TIMEOUT: Duration = Duration::from_secs(2);
+const PROGRESS_REPORT_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_STATE_THREAD_COUNT: usize = 4;
 const SYNC_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 /// A node without a state tries its own files again after this time without a verified chunk from a peer.
@@ -294,7 +295,10 @@ async fn fetch_later_snapshot(
     while let Some(command) = commands.recv().await {
         match command {
             SyncCommand::Fetch => {
-                fetched = fetch_snapshot(node, node.clone(), Some(ledger), FetchOptions::default()).await?;
+                fetched = tokio::select! {
+                    result = fetch_snapshot(node, node.clone(), Some(ledger), FetchOptions::default()) => result?,
+                    never = report_download_progress(node) => match never {},
+                };
                 let height = fetched.as_ref().map(|snapshot| snapshot.tip.height);
                 node.inbox.send_control(Input::Event(Event::StateFetched { height }, None));
             }
@@ -304,6 +308,17 @@ async fn fetch_later_snapshot(
     }
     // The replica thread has failed, and reports the cause itself.
     std::future::pending().await
+}
+
+async fn report_download_progress(node: &Node) -> Infallible {
+    loop {
+        tokio::time::sleep(PROGRESS_REPORT_INTERVAL).await;
+        let progress = node.sync_progress.lock().as_ref().map(|progress| progress.borrow().clone());
+        if let Some(progress) = progress.filter(|progress| progress.height.is_some()) {
+            let percent = progress.verified_chunk_count * 100 / progress.chunk_count.max(1);
+            node.inbox.send_control(Input::Event(Event::StateDownloadProgressed { percent }, None));
+        }
+    }
 }
 
 async fn discard_snapshot(snapshot: &Snapshot) -> Result<()> {
@@ -331,11 +346,12 @@ async fn fetch_snapshot(
     } else if let Some(ledger) = ledger {
         settings.extend_catch_up(ledger.get_head().tip.time_ms, ledger.get_state().get_summary().account_count);
     }
+    let running_ledger = ledger.cloned();
     let options = SyncOptions {
         genesis: node.genesis.clone(),
         verifier: Arc::new(ChainVerifier(node.chain_id)),
         transitions,
-        local_height: ledger.map(|ledger| ledger.get_height()),
+        get_local_height: Box::new(move || running_ledger.as_ref().map(|ledger| ledger.get_height())),
         local_checkpoint: ledger.map(|ledger| ledger.get_state().get_checkpoint()),
         restart: node.get_restart().map(|stored| stored.get_manifest().clone()),
         download_directory: node.directory.get_download_directory(),

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use qledger_network::Role;
+use qledger_replica::SYNCING_LAG;
 use qledger_sync::protocol::{MAX_BLOCK_BYTES, MAX_RESPONSE_BYTES};
 use qledger_sync::{TransferBudget, Transport};
 use qledger_types::{Height, Membership, PublicKey};
@@ -39,6 +40,12 @@ impl Transport for Node {
     fn get_transfer_budget(&self, height: Height) -> Option<&TransferBudget> {
         let is_finalized = self.get_status().is_some_and(|status| height <= status.finalized_height);
         Some(if is_finalized { &self.backfill_budget } else { &self.catch_up_budget })
+    }
+
+    fn is_lagging_validator(&self) -> bool {
+        self.get_status().is_some_and(|status| {
+            status.validator.is_some() && status.network_height >= status.finalized_height + SYNCING_LAG
+        })
     }
 
     fn update_membership(&self, membership: &Membership) {

@@ -94,7 +94,7 @@ async fn main() -> Result<(), Box<dyn Error>> {
             transitions: Vec::new(),
             genesis: Arc::clone(&genesis),
             verifier: Arc::new(ChainVerifier(chain_id)),
-            local_height: None,
+            get_local_height: Box::new(|| None),
             local_checkpoint: None,
             restart: None,
             download_directory: directory.path().to_owned(),

@@ -29,6 +29,8 @@ const MIN_IDLE_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_IDLE_INTERVAL: Duration = Duration::from_secs(8);
 /// A task that has stored nothing for this long counts its items as unavailable, even if some validators never answer.
 const STALL_TIMEOUT: Duration = Duration::from_secs(30);
+/// For this long after the ledger opens, blocks and batches are not requested while that would delay the first vote.
+const MAX_DEFERRAL: Duration = Duration::from_secs(30);
 const SUSPENSION: Duration = Duration::from_secs(60);
 /// A peer is slow if its last reply took this multiple of the fastest supplier's, plus `SLOW_MARGIN`.
 const SLOW_FACTOR: u32 = 4;
@@ -77,6 +79,7 @@ struct Backfill<T> {
     list_limit: ListLimit,
     /// When the task last stored an item, lacked none, or had no peer.
     progress_time: Mutex<Instant>,
+    deferral_end_time: Instant,
 }
 
 /// Runs until it is dropped. It always fetches missing batches, and the blocks of [`Ledger::list_required_gaps`].
@@ -87,8 +90,9 @@ pub async fn run_backfill<T: Transport>(
     is_archive: bool,
     progress: Arc<BackfillProgress>,
 ) {
-    let [ancestors, memberships, blocks, recent_batches, old_batches] =
-        std::array::from_fn(|_| Backfill::new(&transport, &ledger, &verifier));
+    let create_task = |max_deferral| Backfill::new(&transport, &ledger, &verifier, max_deferral);
+    let [ancestors, memberships] = [Duration::ZERO; 2].map(create_task);
+    let [blocks, recent_batches, old_batches] = [MAX_DEFERRAL; 3].map(create_task);
     tokio::join!(
         ancestors.run_ancestor_task(),
         memberships.run_membership_task(),
@@ -104,12 +108,17 @@ pub async fn restore_transitions<T: Transport>(
     ledger: &Arc<Ledger>,
     verifier: Arc<dyn SignatureVerifier>,
 ) {
-    let backfill = Backfill::new(transport, ledger, &verifier);
+    let backfill = Backfill::new(transport, ledger, &verifier, Duration::ZERO);
     backfill.finish_pass(backfill.fill_transitions().await).await;
 }
 
 impl<T: Transport> Backfill<T> {
-    fn new(transport: &Arc<T>, ledger: &Arc<Ledger>, verifier: &Arc<dyn SignatureVerifier>) -> Self {
+    fn new(
+        transport: &Arc<T>,
+        ledger: &Arc<Ledger>,
+        verifier: &Arc<dyn SignatureVerifier>,
+        max_deferral: Duration,
+    ) -> Self {
         Self {
             transport: Arc::clone(transport),
             ledger: Arc::clone(ledger),
@@ -118,6 +127,7 @@ impl<T: Transport> Backfill<T> {
             list_limit: ListLimit::default(),
             idle_interval: Mutex::new(MIN_IDLE_INTERVAL),
             progress_time: Mutex::new(Instant::now()),
+            deferral_end_time: Instant::now() + max_deferral,
         }
     }
 
@@ -164,6 +174,10 @@ impl<T: Transport> Backfill<T> {
     where
         F: Future<Output = Result<R, Failure>>,
     {
+        while Instant::now() < self.deferral_end_time && self.transport.is_lagging_validator() {
+            tokio::time::sleep(MIN_IDLE_INTERVAL).await;
+            self.record_progress(true);
+        }
         let mut absent_peers = BTreeSet::new();
         for peer in self.select_peers().into_iter().take(max_attempts) {
             let (start_time, result) = (Instant::now(), fetch(peer).await);

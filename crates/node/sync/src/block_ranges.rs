@@ -1,4 +1,4 @@
-//! Transfers a block in ranges, so that no response is large (Y13).
+//! Transfers a block or a manifest in ranges, so that no response is large (Y13).
 
 use std::time::Duration;
 
@@ -10,7 +10,7 @@ use qledger_types::{Height, PublicKey};
 use tokio::time::Instant;
 
 use crate::TransferBudget;
-use crate::protocol::{BLOCK_RANGE_BYTES, Failure, MAX_BLOCK_BYTES, Request, encode_block_range};
+use crate::protocol::{BLOCK_RANGE_BYTES, Failure, MAX_BLOCK_BYTES, MAX_MANIFEST_BYTES, Request, encode_block_range};
 use crate::transport::{HISTORY_TIMEOUT_MS, Transport, request_payload};
 
 /// Overlaps the round trips of a block's ranges.
@@ -80,45 +80,81 @@ pub async fn request_block_bytes(
     height: Height,
     timeout_ms: u64,
 ) -> Result<Bytes, Failure> {
-    let retry_range = |index| async move {
-        loop {
-            match request_payload(transport, peer, Request::Block { height, index }, timeout_ms).await {
-                // A `Busy` response must not discard the ranges that have arrived.
-                Err(Failure::Unavailable(_)) if index > 0 && transport.list_peers().contains(&peer) => {
-                    tokio::time::sleep(RETRY_INTERVAL).await;
-                }
-                result => return decode_range(&result?, index),
-            }
-        }
-    };
-    let request_range = |index| async move {
-        let result = tokio::time::timeout(Duration::from_millis(timeout_ms), retry_range(index)).await;
-        result.map_err(|_| Failure::Timeout(timeout_ms))?
-    };
+    let source = RangeSource { transport, peer, timeout_ms, build_request: |index| Request::Block { height, index } };
     let own_budget = TransferBudget::default();
     let budget = transport.get_transfer_budget(height).unwrap_or(&own_budget);
-    let (block_length, first_range) =
-        budget.reserve_bytes(BLOCK_RANGE_BYTES).await.receive_bytes(BLOCK_RANGE_BYTES, request_range(0)).await?;
-    let limit = transport.get_max_block_bytes(peer, height);
-    // Not `Invalid`: an honest peer's block can exceed a limit below `MAX_BLOCK_BYTES`.
-    if block_length > limit {
-        return Err(Failure::Unavailable(format!("the block has {block_length} bytes, and the limit is {limit}")));
+    let first =
+        budget.reserve_bytes(BLOCK_RANGE_BYTES).await.receive_bytes(BLOCK_RANGE_BYTES, source.request_range(0)).await?;
+    source.request_remaining_ranges(first, transport.get_max_block_bytes(peer, height), budget).await
+}
+
+/// Returns the encoded manifest of the checkpoint at `height`. Its first range takes nothing from `budget`, so that
+/// stalling peers cannot delay a manifest of one range.
+pub(crate) async fn request_manifest_bytes(
+    transport: &impl Transport,
+    peer: PublicKey,
+    height: Height,
+    timeout_ms: u64,
+    budget: &TransferBudget,
+) -> Result<Bytes, Failure> {
+    let source =
+        RangeSource { transport, peer, timeout_ms, build_request: |index| Request::Manifest { height, index } };
+    source.request_remaining_ranges(source.request_range(0).await?, MAX_MANIFEST_BYTES, budget).await
+}
+
+struct RangeSource<'a, T, F> {
+    transport: &'a T,
+    peer: PublicKey,
+    timeout_ms: u64,
+    build_request: F,
+}
+
+impl<T: Transport, F: Fn(u32) -> Request + Sync> RangeSource<'_, T, F> {
+    async fn request_range(&self, index: u32) -> Result<(usize, Bytes), Failure> {
+        let Self { transport, peer, timeout_ms, .. } = *self;
+        let retry_range = async {
+            loop {
+                match request_payload(transport, peer, (self.build_request)(index), timeout_ms).await {
+                    // A `Busy` response must not discard the ranges that have arrived.
+                    Err(Failure::Unavailable(_)) if index > 0 && transport.list_peers().contains(&peer) => {
+                        tokio::time::sleep(RETRY_INTERVAL).await;
+                    }
+                    result => return decode_range(&result?, index),
+                }
+            }
+        };
+        let result = tokio::time::timeout(Duration::from_millis(timeout_ms), retry_range).await;
+        result.map_err(|_| Failure::Timeout(timeout_ms))?
     }
-    if block_length == first_range.len() {
-        return Ok(first_range);
-    }
-    let mut reservation = budget.reserve_bytes(block_length - first_range.len()).await;
-    let mut block = Vec::from(first_range);
-    let indexes = stream::iter(1..block_length.div_ceil(BLOCK_RANGE_BYTES) as u32);
-    let mut ranges = indexes.map(request_range).buffered(MAX_RANGES_IN_FLIGHT).boxed();
-    while let Some((length, range)) = reservation.receive_bytes(BLOCK_RANGE_BYTES, ranges.next()).await.transpose()? {
-        // Not `Invalid`: a repair can replace the peer's copy by one with another certificate.
-        if length != block_length {
-            return Err(Failure::Unavailable(format!("the block length changed from {block_length} to {length}")));
+
+    async fn request_remaining_ranges(
+        &self,
+        (total_length, first_range): (usize, Bytes),
+        limit: usize,
+        budget: &TransferBudget,
+    ) -> Result<Bytes, Failure> {
+        // Not `Invalid`: an honest peer's block can exceed a limit below `MAX_BLOCK_BYTES`.
+        if total_length > limit {
+            return Err(Failure::Unavailable(format!("the item has {total_length} bytes, and the limit is {limit}")));
         }
-        block.extend_from_slice(&range);
+        if total_length == first_range.len() {
+            return Ok(first_range);
+        }
+        let mut reservation = budget.reserve_bytes(total_length - first_range.len()).await;
+        let mut bytes = Vec::from(first_range);
+        let indexes = stream::iter(1..total_length.div_ceil(BLOCK_RANGE_BYTES) as u32);
+        let mut ranges = indexes.map(|index| self.request_range(index)).buffered(MAX_RANGES_IN_FLIGHT).boxed();
+        while let Some((length, range)) =
+            reservation.receive_bytes(BLOCK_RANGE_BYTES, ranges.next()).await.transpose()?
+        {
+            // Not `Invalid`: a repair can replace the peer's copy by one with another certificate.
+            if length != total_length {
+                return Err(Failure::Unavailable(format!("the length changed from {total_length} to {length}")));
+            }
+            bytes.extend_from_slice(&range);
+        }
+        Ok(bytes.into())
     }
-    Ok(block.into())
 }
 
 #[cfg(test)]

@@ -12,11 +12,13 @@ use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
+use crate::block_ranges::request_manifest_bytes;
 use crate::machine::{Action, Attempt, Event, Machine, Task};
 use crate::protocol::{Failure, Request};
+use crate::request_list::request_payloads;
 use crate::transport::{request_block, request_payload, run_blocking};
 use crate::trust::TrustedChain;
-use crate::{SyncPhase, SyncProgress, SyncSettings, SyncedState, Transport};
+use crate::{SyncPhase, SyncProgress, SyncSettings, SyncedState, TransferBudget, Transport};
 
 const TICK_INTERVAL: Duration = Duration::from_millis(20);
 const DOWNLOAD_FILE_NAME: &str = "checkpoint.partial";
@@ -26,8 +28,8 @@ pub struct SyncOptions {
     /// The ledger's transitions into the epochs from 1 on. Only a state that continues them is accepted.
     pub transitions: Vec<MembershipTransition>,
     pub verifier: Arc<dyn SignatureVerifier>,
-    /// `None` if the node has no state at all, not even the genesis checkpoint.
-    pub local_height: Option<Height>,
+    /// `None` if the node has no state at all, not even the genesis checkpoint. A download ends once it reaches that height.
+    pub get_local_height: Box<dyn Fn() -> Option<Height> + Send + Sync>,
     /// The node's newest checkpoint, whose unchanged keys a download shares.
     pub local_checkpoint: Option<Arc<Checkpoint>>,
     /// The adopted manifest. Offers and transitions that it discards are ignored.
@@ -49,11 +51,12 @@ struct Context<T> {
     timeout_ms: u64,
     thread_count: usize,
     write_permits: Semaphore,
+    manifest_budget: TransferBudget,
     /// Chunk writes hold the read lock, so that none of an earlier attempt can follow a change of the file.
     file: RwLock<Option<(Attempt, PartialCheckpoint)>>,
 }
 
-/// Downloads a certified checkpoint above `options.local_height`, or returns `None` if fetching blocks is better.
+/// Downloads a certified checkpoint above the local height, or returns `None` if fetching blocks is better.
 /// Without a local height it never returns `None`.
 pub async fn sync_state<T: Transport>(
     transport: Arc<T>,
@@ -68,13 +71,14 @@ pub async fn sync_state<T: Transport>(
         timeout_ms: options.settings.request_timeout_ms,
         thread_count,
         write_permits: Semaphore::new(thread_count),
+        manifest_budget: TransferBudget::default(),
         file: RwLock::new(None),
     });
     let chain = TrustedChain::new(&options.genesis, options.transitions, options.verifier);
     let resume_height = PartialCheckpoint::read_height(&context.path);
-    let mut machine =
-        Machine::new(chain.with_restart(options.restart), options.settings, options.local_height, resume_height);
-    let height = run_machine(&mut machine, &context, &progress).await?;
+    let local_height = (options.get_local_height)();
+    let mut machine = Machine::new(chain.with_restart(options.restart), options.settings, local_height, resume_height);
+    let height = run_machine(&mut machine, &context, &progress, &options.get_local_height).await?;
 
     let path = context.path.clone();
     run_blocking(move || context.close_file(height.is_some())).await?;
@@ -89,10 +93,12 @@ async fn run_machine<T: Transport>(
     machine: &mut Machine,
     context: &Arc<Context<T>>,
     progress: &watch::Sender<SyncProgress>,
+    get_local_height: impl Fn() -> Option<Height>,
 ) -> Result<Option<Height>, StateError> {
     let (start, mut tasks, mut event) = (Instant::now(), JoinSet::new(), None);
     loop {
         let now_ms = start.elapsed().as_millis() as u64;
+        machine.ledger_height = get_local_height();
         let actions = machine.step(now_ms, &context.transport.list_peers(), event.take());
         publish_progress(progress, machine.get_progress(now_ms));
         for action in actions {
@@ -141,11 +147,13 @@ impl<T: Transport> Context<T> {
                 result: request_block(&*self.transport, peer, height, self.timeout_ms).await,
             },
             Task::FetchManifest { peer, attempt } => {
-                let result = send_request(peer, Request::Manifest { height: attempt.height }).await;
+                let (transport, budget) = (&*self.transport, &self.manifest_budget);
+                let result = request_manifest_bytes(transport, peer, attempt.height, self.timeout_ms, budget).await;
                 Event::ManifestFetched { peer, attempt, result }
             }
-            Task::FetchChunk { peer, attempt, index } => {
-                Event::ChunkFetched { peer, attempt, index, result: self.fetch_chunk(peer, attempt, index).await? }
+            Task::FetchChunks { peer, attempt, group, indexes } => {
+                let (stored, failure) = self.fetch_chunks(peer, attempt, indexes).await?;
+                Event::ChunksFetched { peer, attempt, group, stored, failure }
             }
             Task::OpenFile { attempt, manifest, state_root } => {
                 run_blocking(move || self.open_file(attempt, &manifest, &state_root)).await?
@@ -153,27 +161,38 @@ impl<T: Transport> Context<T> {
         })
     }
 
-    /// The outer error is local, and the inner one is the peer's.
-    async fn fetch_chunk(
+    /// Returns the stored prefix of `indexes`, and the peer's failure if one ended it. The error is local.
+    async fn fetch_chunks(
         self: Arc<Self>,
         peer: PublicKey,
         attempt: Attempt,
-        index: u32,
-    ) -> Result<Result<(), Failure>, StateError> {
-        let request = Request::Chunk { height: attempt.height, index };
-        let chunk = match request_payload(&*self.transport, peer, request, self.timeout_ms).await {
-            Ok(chunk) => chunk,
-            Err(failure) => return Ok(Err(failure)),
+        indexes: Vec<u32>,
+    ) -> Result<(Vec<u32>, Option<Failure>), StateError> {
+        let requests = Vec::from_iter(indexes.iter().map(|&index| Request::Chunk { height: attempt.height, index }));
+        let payloads = match request_payloads(&*self.transport, peer, &requests, self.timeout_ms).await {
+            Ok(payloads) => payloads,
+            Err(failure) => return Ok((Vec::new(), Some(failure))),
         };
         let (_permit, context) = (self.write_permits.acquire().await, Arc::clone(&self));
-        let write_chunk = move || match &*context.file.read() {
-            Some((current, file)) if *current == attempt => file.write_chunk(index as usize, &chunk),
-            _ => Ok(()),
+        let write_chunks = move || {
+            let (slot, mut stored) = (context.file.read(), Vec::new());
+            let file = slot.as_ref().filter(|(current, _)| *current == attempt);
+            for (index, payload) in indexes.into_iter().zip(payloads) {
+                let chunk = match payload {
+                    Ok(chunk) => chunk,
+                    Err(failure) => return Ok((stored, Some(failure))),
+                };
+                match file.map_or(Ok(()), |(_, file)| file.write_chunk(index as usize, &chunk)) {
+                    Ok(()) => stored.push(index),
+                    Err(error @ StateError::InvalidChunk { .. }) => {
+                        return Ok((stored, Some(Failure::from_invalid(error))));
+                    }
+                    Err(error) => return Err(error),
+                }
+            }
+            Ok((stored, None))
         };
-        match run_blocking(write_chunk).await {
-            Err(error @ StateError::InvalidChunk { .. }) => Ok(Err(Failure::from_invalid(error))),
-            result => result.map(Ok),
-        }
+        run_blocking(write_chunks).await
     }
 
     fn open_file(&self, attempt: Attempt, manifest: &Manifest, state_root: &Hash) -> Result<Event, StateError> {
@@ -182,7 +201,7 @@ impl<T: Transport> Context<T> {
         let (_, file) = slot.insert((attempt, file.with_local_checkpoint(self.local_checkpoint.clone())));
         let missing: BTreeSet<u32> =
             file.list_missing_chunks(self.thread_count)?.into_iter().map(|index| index as u32).collect();
-        Ok(Event::FileOpened { attempt, chunk_count: file.count_chunks(), missing })
+        Ok(Event::FileOpened { attempt, chunk_lengths: file.list_chunk_lengths(), missing })
     }
 
     fn close_file(&self, is_complete: bool) -> Result<(), StateError> {

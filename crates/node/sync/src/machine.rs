@@ -11,7 +11,7 @@ use qledger_types::{FinalizedBlock, Hash, Height, Membership, PublicKey};
 
 use crate::peers::Peer;
 use crate::protocol::{Failure, MAX_OFFERS, Offer, Request, decode_payload};
-use crate::schedule::Schedule;
+use crate::schedule::{DownloadSize, Schedule};
 use crate::trust::TrustedChain;
 use crate::{PeerFault, SyncPhase, SyncProgress, SyncSettings};
 
@@ -20,8 +20,8 @@ const QUERY_INTERVAL_MS: u64 = 1000;
 const QUERY_RETRY_MS: u64 = 200;
 /// A download moves to a newer checkpoint by choice only while under this share of it is done.
 const UPGRADE_LIMIT_PERCENT: usize = 10;
-/// A download is slow once it has taken `request_timeout_ms` plus this much per verified chunk: below 16 MB/s.
-const SLOW_CHUNK_MS: u64 = 100;
+/// A download is slow once it is `request_timeout_ms` behind this rate.
+const MIN_BYTES_PER_MS: u64 = 16_000;
 
 /// One attempt to download one checkpoint. Results of an earlier attempt add no progress.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -46,10 +46,11 @@ pub(crate) enum Task {
         attempt: Attempt,
     },
     /// Fetch, verify and write.
-    FetchChunk {
+    FetchChunks {
         peer: PublicKey,
         attempt: Attempt,
-        index: u32,
+        group: u32,
+        indexes: Vec<u32>,
     },
     OpenFile {
         attempt: Attempt,
@@ -71,8 +72,8 @@ pub(crate) enum Event {
     Answered { peer: PublicKey, request: Request, result: Result<Bytes, Failure> },
     BlockProbed { peer: PublicKey, height: Height, result: Result<Box<FinalizedBlock>, Failure> },
     ManifestFetched { peer: PublicKey, attempt: Attempt, result: Result<Bytes, Failure> },
-    ChunkFetched { peer: PublicKey, attempt: Attempt, index: u32, result: Result<(), Failure> },
-    FileOpened { attempt: Attempt, chunk_count: usize, missing: BTreeSet<u32> },
+    ChunksFetched { peer: PublicKey, attempt: Attempt, group: u32, stored: Vec<u32>, failure: Option<Failure> },
+    FileOpened { attempt: Attempt, chunk_lengths: Vec<usize>, missing: BTreeSet<u32> },
 }
 
 /// Finds out whether any peer has the block after the node's height.
@@ -87,7 +88,7 @@ struct Probe {
 #[derive(Clone, Copy)]
 struct Downloaded {
     height: Height,
-    chunk_count: usize,
+    size: DownloadSize,
 }
 
 enum Stage {
@@ -111,6 +112,8 @@ pub(crate) struct Machine {
     pub chain: TrustedChain,
     settings: SyncSettings,
     local_height: Option<Height>,
+    /// Where block catch-up has since taken the node. The caller updates it.
+    pub ledger_height: Option<Height>,
     /// The height of the file that an interrupted sync left.
     resume_height: Option<Height>,
     /// Present while the file is complete.
@@ -141,6 +144,7 @@ impl Machine {
             chain,
             settings,
             local_height,
+            ledger_height: local_height,
             resume_height,
             downloaded: None,
             peers: BTreeMap::new(),
@@ -173,14 +177,14 @@ impl Machine {
     pub fn get_progress(&self, now_ms: u64) -> SyncProgress {
         let height =
             self.get_attempt().map(|attempt| attempt.height).or(self.downloaded.map(|downloaded| downloaded.height));
-        let (chunk_count, verified_chunk_count) = self.count_chunks();
+        let (total, verified) = self.get_sizes();
         let describe_fault =
             |(key, peer): (&PublicKey, &Peer)| Some(PeerFault { peer: *key, reason: peer.fault.clone()? });
         SyncProgress {
             phase: if height.is_some() { SyncPhase::Downloading } else { SyncPhase::Discovering },
             height,
-            chunk_count: chunk_count as u64,
-            verified_chunk_count: verified_chunk_count as u64,
+            chunk_count: total.chunk_count as u64,
+            verified_chunk_count: verified.chunk_count as u64,
             source_count: height.map_or(0, |height| self.count_sources(now_ms, height) as u64),
             faults: self.peers.iter().filter_map(describe_fault).collect(),
         }
@@ -195,14 +199,12 @@ impl Machine {
         }
     }
 
-    /// All chunks, and the verified ones.
-    fn count_chunks(&self) -> (usize, usize) {
+    /// Of all chunks, and of the verified ones.
+    fn get_sizes(&self) -> (DownloadSize, DownloadSize) {
         match (&self.stage, self.downloaded) {
-            (Stage::FetchingChunks { schedule, .. }, _) => {
-                (schedule.chunk_count, schedule.chunk_count - schedule.count_missing())
-            }
-            (_, Some(downloaded)) => (downloaded.chunk_count, downloaded.chunk_count),
-            _ => (0, 0),
+            (Stage::FetchingChunks { schedule, .. }, _) => (schedule.total, schedule.verified),
+            (_, Some(downloaded)) => (downloaded.size, downloaded.size),
+            _ => Default::default(),
         }
     }
 
@@ -261,23 +263,23 @@ impl Machine {
                 }
             }
             Event::ManifestFetched { peer, attempt, result } => self.handle_manifest(now_ms, peer, attempt, result),
-            Event::ChunkFetched { peer: key, attempt, index, result } => {
+            Event::ChunksFetched { peer: key, attempt, group, stored, failure } => {
                 let peer = self.peers.entry(key).or_default();
-                match &result {
-                    Ok(()) => peer.record_chunk(),
-                    Err(failure) => peer.record_download_failure(now_ms, &self.settings, attempt.height, failure),
+                match &failure {
+                    None => peer.record_delivery(),
+                    Some(failure) => peer.record_download_failure(now_ms, &self.settings, attempt.height, failure),
                 }
                 if let Stage::FetchingChunks { attempt: current, schedule } = &mut self.stage
                     && *current == attempt
                 {
-                    schedule.finish_request(index, key, result.is_ok());
+                    schedule.finish_request(group, key, &stored);
                 }
             }
             Event::FileOpened { .. } if matches!(self.stage, Stage::OpeningFile { is_refuted: true, .. }) => {
                 self.stage = Stage::Deciding(Probe::default());
             }
-            Event::FileOpened { attempt, chunk_count, missing } => {
-                self.stage = Stage::FetchingChunks { attempt, schedule: Schedule::new(chunk_count, missing) };
+            Event::FileOpened { attempt, chunk_lengths, missing } => {
+                self.stage = Stage::FetchingChunks { attempt, schedule: Schedule::new(chunk_lengths, missing) };
             }
         }
     }
@@ -445,30 +447,34 @@ impl Machine {
         }
         match &self.stage {
             Stage::OpeningFile { .. } => return,
-            Stage::FetchingChunks { schedule, .. } if schedule.count_missing() == 0 => {
+            _ if self.ledger_height >= Some(height) => {
+                self.stage = Stage::Deciding(Probe::default());
+                return self.actions.push(Action::Finish(None));
+            }
+            Stage::FetchingChunks { schedule, .. } if schedule.is_complete() => {
                 let delay_ms = self.settings.hedge_delay_ms;
                 for key in schedule.list_late_peers(now_ms, delay_ms) {
                     let reason =
                         format!("it stalled: another peer delivered a chunk after {delay_ms} ms without a response");
                     self.peers.entry(key).or_default().fault.get_or_insert(reason);
                 }
-                self.downloaded = Some(Downloaded { height, chunk_count: schedule.chunk_count });
+                self.downloaded = Some(Downloaded { height, size: schedule.total });
                 self.stage = Stage::Deciding(Probe::default());
                 return self.decide_method(now_ms);
             }
             _ => {}
         }
-        let (chunk_count, verified_count) = self.count_chunks();
+        let (total, verified) = self.get_sizes();
         let replacement = if source_count == 0 {
             self.select_height(now_ms)
-        } else if let Some(other_height) = self.find_alternative_if_slow(now_ms, verified_count) {
-            let duration_ms = now_ms - self.attempt_start_ms;
+        } else if let Some(other_height) = self.find_alternative_if_slow(now_ms, verified.byte_count) {
+            let (duration_ms, verified_count) = (now_ms - self.attempt_start_ms, verified.chunk_count);
             for peer in self.peers.values_mut().filter(|peer| peer.is_source(now_ms, height)) {
                 let reason = format!("it is slow: {verified_count} chunks of height {height} took {duration_ms} ms");
                 peer.record_fault(now_ms, &self.settings, reason);
             }
             Some(other_height)
-        } else if verified_count * 100 <= chunk_count * UPGRADE_LIMIT_PERCENT {
+        } else if verified.byte_count * 100 <= total.byte_count * UPGRADE_LIMIT_PERCENT {
             // Only peers that answered first may hold this one, and serve it as slowly as the timeout allows.
             let lacks_checkpoint = |peer: &Peer| peer.fault.is_none() && !peer.offered_heights.contains(&height);
             self.find_best_height(now_ms, lacks_checkpoint).filter(|best| *best > height).filter(|best| {
@@ -490,8 +496,8 @@ impl Machine {
 
     /// The checkpoint with the most sources, if the attempt is slow and has never had more than half as many. Comparing
     /// with its maximum keeps a node on a slow link from starting again whenever most peers rotate their checkpoints.
-    fn find_alternative_if_slow(&self, now_ms: u64, verified_count: usize) -> Option<Height> {
-        let allowed_ms = self.settings.request_timeout_ms.saturating_add(verified_count as u64 * SLOW_CHUNK_MS);
+    fn find_alternative_if_slow(&self, now_ms: u64, verified_bytes: usize) -> Option<Height> {
+        let allowed_ms = self.settings.request_timeout_ms.saturating_add(verified_bytes as u64 / MIN_BYTES_PER_MS);
         if now_ms - self.attempt_start_ms <= allowed_ms {
             return None;
         }
@@ -547,9 +553,10 @@ impl Machine {
                     let window = self.settings.max_requests_per_peer.min(peer.delivered_count + 1);
                     while schedule.count_requests() < self.settings.max_requests
                         && schedule.count_peer_requests(key) < window
-                        && let Some(index) = schedule.assign_chunk(now_ms, self.settings.hedge_delay_ms, *key)
+                        && let Some((group, indexes)) =
+                            schedule.assign_group(now_ms, self.settings.hedge_delay_ms, *key)
                     {
-                        self.actions.push(Action::Start(Task::FetchChunk { peer: *key, attempt, index }));
+                        self.actions.push(Action::Start(Task::FetchChunks { peer: *key, attempt, group, indexes }));
                     }
                 }
             }

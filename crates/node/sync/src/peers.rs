@@ -25,7 +25,7 @@ pub(crate) struct Peer {
     pub withdrawn_heights: BTreeSet<Height>,
     /// Whether its offers were discarded after a withdrawal, and new ones have not arrived.
     pub is_refreshing_offers: bool,
-    /// Verified chunks since its last fault. It may have one more request than that in flight.
+    /// Valid responses with chunks since its last fault. It may have one more request than that in flight.
     pub delivered_count: usize,
     pub fault: Option<String>,
     suspended_until_ms: u64,
@@ -46,7 +46,7 @@ impl Peer {
         self.is_source(now_ms, height) && now_ms >= self.backoff_until_ms
     }
 
-    pub fn record_chunk(&mut self) {
+    pub fn record_delivery(&mut self) {
         self.delivered_count += 1;
         self.failing_since_ms = None;
     }

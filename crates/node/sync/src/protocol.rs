@@ -10,6 +10,8 @@ pub const MAX_REQUEST_BYTES: usize = 4096;
 pub const MAX_RESPONSE_BYTES: usize = 6 << 20;
 /// Holds a full block's outputs.
 pub const MAX_BLOCK_BYTES: usize = 128 << 20;
+/// Holds the largest account list, and 600,000 buckets.
+pub const MAX_MANIFEST_BYTES: usize = 32 << 20;
 pub const BLOCK_RANGE_BYTES: usize = 4 << 20;
 /// The limit for the items of a list of batches or transitions, unless it has only one.
 pub const MAX_LIST_BYTES: usize = 4 << 20;
@@ -29,8 +31,8 @@ pub enum Request {
     Transitions { after_epoch: u64 },
     /// A `Vec<Offer>` of the checkpoints at or above `min_height`.
     Offers { min_height: Height },
-    /// The `Manifest` of the checkpoint at `height`.
-    Manifest { height: Height },
+    /// Like [`Self::Block`], for the `Manifest` of the checkpoint at `height`.
+    Manifest { height: Height, index: u32 },
     /// The chunk's bytes, without a length.
     Chunk { height: Height, index: u32 },
     /// A `CertifiedHeader`.
@@ -135,7 +137,7 @@ pub fn encode_response(status: Status, payload: &[u8]) -> Vec<u8> {
     [&encode(&(SYNC_VERSION, status)), payload].concat()
 }
 
-/// The payload for [`Request::Block`]. `None` if `block` has no range `index`.
+/// The payload for [`Request::Block`] or [`Request::Manifest`]. `None` if `block` has no range `index`.
 pub fn encode_block_range(block: &[u8], index: u32) -> Option<Vec<u8>> {
     let range = block.chunks(BLOCK_RANGE_BYTES).nth(index as usize)?;
     Some([&u32::try_from(block.len()).ok()?.to_le_bytes(), range].concat())

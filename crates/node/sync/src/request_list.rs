@@ -1,4 +1,4 @@
-//! Several block or batch requests in one exchange, so that the round trip does not limit a backfill (Y14).
+//! Several requests in one exchange, so that the round trip limits neither a backfill nor a state sync (Y14).
 
 use std::time::Duration;
 
@@ -25,7 +25,8 @@ const TARGET_LIST_MS: usize = HISTORY_TIMEOUT_MS as usize / 4;
 fn decode_list(bytes: &[u8]) -> Option<Vec<Request>> {
     let body = bytes.strip_prefix(&*encode(&(SYNC_VERSION, LIST_VARIANT)))?;
     let requests: Vec<Request> = borsh::from_slice(body.get(..MAX_LIST_REQUEST_BYTES).unwrap_or(body)).ok()?;
-    let is_allowed = |request: &Request| matches!(request, Request::Block { .. } | Request::Batches { .. });
+    let is_allowed =
+        |request: &Request| matches!(request, Request::Block { .. } | Request::Batches { .. } | Request::Chunk { .. });
     ((1..=MAX_LIST_REQUESTS).contains(&requests.len()) && requests.iter().all(is_allowed)).then_some(requests)
 }
 
@@ -54,7 +55,7 @@ impl Default for ListLimit {
 }
 
 impl ListLimit {
-    /// Returns the payloads for a non-empty prefix of `requests`.
+    /// As [`request_payloads`].
     pub(crate) async fn request_payloads(
         &self,
         transport: &impl Transport,
@@ -62,7 +63,7 @@ impl ListLimit {
         requests: &[Request],
     ) -> Result<Vec<Result<Bytes, Failure>>, Failure> {
         let (length, start_time) = (requests.len().min(*self.0.lock()), Instant::now());
-        let result = request_payloads(transport, peer, &requests[..length]).await;
+        let result = request_payloads(transport, peer, &requests[..length], HISTORY_TIMEOUT_MS).await;
         match &result {
             Ok(payloads) => self.record_duration(payloads.len(), start_time.elapsed()),
             Err(Failure::Timeout(_)) => self.record_duration(length, start_time.elapsed()),
@@ -80,13 +81,19 @@ impl ListLimit {
     }
 }
 
-async fn request_payloads(
+/// Returns the payloads for a non-empty prefix of `requests`.
+pub(crate) async fn request_payloads(
     transport: &impl Transport,
     peer: PublicKey,
     requests: &[Request],
+    timeout_ms: u64,
 ) -> Result<Vec<Result<Bytes, Failure>>, Failure> {
+    // A list would copy the response on both sides.
+    if let [request] = requests {
+        return Ok(vec![open_response(&exchange_bytes(transport, peer, request.encode_bytes(), timeout_ms).await?)]);
+    }
     let request = encode(&(SYNC_VERSION, LIST_VARIANT, requests));
-    let payload = open_response(&exchange_bytes(transport, peer, request, HISTORY_TIMEOUT_MS).await?)?;
+    let payload = open_response(&exchange_bytes(transport, peer, request, timeout_ms).await?)?;
     // Checked before decoding, because an empty response takes 4 bytes here and 24 in memory.
     let count = payload.first_chunk().map_or(0, |prefix| u32::from_le_bytes(*prefix)) as usize;
     if !(1..=requests.len()).contains(&count) {

@@ -14,7 +14,9 @@ use tokio::time::Instant;
 
 use crate::block_ranges::BlockCache;
 use crate::history::{build_digest, read_header};
-use crate::protocol::{MAX_LIST_BYTES, MAX_OFFERS, MAX_TRANSITIONS, Offer, Request, Status, encode_response};
+use crate::protocol::{
+    MAX_LIST_BYTES, MAX_OFFERS, MAX_TRANSITIONS, Offer, Request, Status, encode_block_range, encode_response,
+};
 use crate::transport::run_blocking;
 
 /// How long after its last request a checkpoint is still served, although the ledger has replaced it.
@@ -145,9 +147,9 @@ impl Server {
                     .map(encode)
             }
             Request::Offers { min_height } => Some(encode(&self.list_offers(min_height))),
-            Request::Manifest { height } => {
-                self.lease_checkpoint(peer, height).map(|leased| encode(leased.get_manifest()))
-            }
+            Request::Manifest { height, index } => self
+                .lease_checkpoint(peer, height)
+                .and_then(|leased| encode_block_range(&encode(leased.get_manifest()), index)),
             Request::Chunk { height, index } => {
                 self.lease_checkpoint(peer, height).map_or(Ok(None), |leased| leased.read_chunk(index as usize))?
             }

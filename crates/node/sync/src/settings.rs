@@ -22,7 +22,7 @@ pub struct SyncSettings {
     pub hedge_delay_ms: u64,
     /// How long a peer that lied, stalled or was replaced as slow is not asked.
     pub suspension_ms: u64,
-    /// Chunk requests in flight. Each takes up to 1.5 MiB of memory.
+    /// Requests for chunks in flight. Each takes up to 1.5 MiB of memory.
     pub max_requests: usize,
     pub max_requests_per_peer: usize,
     /// Chunks that are verified and written at once.

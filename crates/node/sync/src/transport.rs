@@ -34,6 +34,11 @@ pub trait Transport: Send + Sync + 'static {
         None
     }
 
+    /// Whether the node is a validator that is too far behind to vote.
+    fn is_lagging_validator(&self) -> bool {
+        false
+    }
+
     /// A state sync verified a later membership, whose validators are worth connecting to.
     fn update_membership(&self, _membership: &Membership) {}
 }

@@ -64,6 +64,13 @@ pub(crate) struct BlockSync {
     backoff_ends_ms: BTreeMap<PublicKey, u64>,
     /// The earliest time of the next state sync. `u64::MAX` during one.
     next_state_sync_ms: u64,
+    /// The tip's height when the latest state sync started.
+    state_sync_start_height: Height,
+    /// The blocks that this node finalized during its latest state sync, until it has caught up.
+    overtaking_block_count: u64,
+    /// The progress at which the current download next pauses block requests.
+    next_pause_percent: u64,
+    pause_end_ms: u64,
 }
 
 impl BlockSync {
@@ -78,6 +85,10 @@ impl BlockSync {
         self.behind_since_ms = None;
         self.unavailable.clear();
         self.unavailable_since_ms = None;
+    }
+
+    pub fn has_fetched_block(&self, height: Height) -> bool {
+        self.fetched.contains_key(&height)
     }
 
     /// The connection to `peer` has opened or closed.
@@ -221,7 +232,7 @@ impl BlockSync {
         }
         let is_decided = decision.is_some();
         let last_height = self.claim_bound.max(if is_decided { height } else { 0 });
-        if last_height < height {
+        if last_height < height || !outbox.timers.poll_timer(Timer::BlockRequestBackoff, self.pause_end_ms) {
             return;
         }
         let behind_since_ms = *self.behind_since_ms.get_or_insert(context.now.monotonic_ms);

@@ -224,6 +224,10 @@ pub enum Event {
         search: ForkSearch,
         stored: Option<StoredCertificate>,
     },
+    /// The download for [`Effect::FetchState`] has verified this share of its chunks.
+    StateDownloadProgressed {
+        percent: u64,
+    },
     /// The reply to [`Effect::FetchState`]: the height of the verified state, or `None` if peers offer no useful one.
     StateFetched {
         height: Option<Height>,

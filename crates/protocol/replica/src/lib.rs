@@ -42,6 +42,7 @@ pub use interface::*;
 use invalid_input::InvalidInput;
 pub use read_barrier::{READ_TIMEOUT_MS, ReadRefusal};
 pub use replica::Replica;
+pub use snapshot::SYNCING_LAG;
 pub use status::*;
 pub use timers::Timer;
 pub use verified::VerifiedBulk;

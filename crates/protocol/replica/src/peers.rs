@@ -3,10 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use qledger_quorum::is_at_least_one_third;
-use qledger_types::{Height, Membership, Message, PublicKey, Round, Signed, ValidatorId, Vote};
+use qledger_types::{Height, Membership, Message, PublicKey, Round, Signed, ValidatorId, Vote, encode};
 
 /// Messages kept per peer for a round or height that this node has not reached: two rounds' worth.
 const MAX_DEFERRED_MESSAGES: usize = 8;
+/// Limits the earlier messages that are kept too. Block sync alone stays up to 12 heights behind a distant network, and
+/// only a node that has the messages of every later height closes that gap (bug 3044).
+const MAX_DISPLACED_MESSAGES: usize = 64;
+const MAX_DISPLACED_BYTES: usize = 256 << 10;
 
 #[derive(Default)]
 pub(crate) struct Peer {
@@ -30,6 +34,8 @@ pub(crate) struct Peer {
     pub round_trip_ms: Option<u64>,
     pub probe: crate::round_trips::ProbeState,
     deferred: VecDeque<Message>,
+    /// Those that `deferred` had no room for, each with its encoded length.
+    displaced: VecDeque<(Message, usize)>,
 }
 
 impl Peer {
@@ -49,10 +55,22 @@ impl Peer {
         if self.deferred.contains(&message) {
             return;
         }
-        if self.deferred.len() == MAX_DEFERRED_MESSAGES {
-            self.deferred.pop_front();
+        if self.deferred.len() == MAX_DEFERRED_MESSAGES
+            && let Some(oldest) = self.deferred.pop_front()
+        {
+            self.displace_message(oldest);
         }
         self.deferred.push_back(message);
+    }
+
+    fn displace_message(&mut self, message: Message) {
+        let length = encode(&message).len();
+        self.displaced.push_back((message, length));
+        while self.displaced.len() > MAX_DISPLACED_MESSAGES
+            || self.displaced.iter().map(|(_, length)| length).sum::<usize>() > MAX_DISPLACED_BYTES
+        {
+            self.displaced.pop_front();
+        }
     }
 }
 
@@ -120,6 +138,19 @@ impl Peers {
         peers.flat_map(|(key, peer)| peer.deferred.drain(..).map(|message| (*key, message))).collect()
     }
 
+    /// Removes the displaced messages up to `height`, and returns those of `height`.
+    pub fn take_displaced(&mut self, height: Height) -> Vec<(PublicKey, Message)> {
+        let mut taken = Vec::new();
+        for (key, peer) in &mut self.connected {
+            peer.displaced.retain(|(message, _)| {
+                let message_height = message.get_signed_slot().map_or(0, |(height, ..)| height);
+                taken.extend((message_height == height).then(|| (*key, message.clone())));
+                message_height > height
+            });
+        }
+        taken
+    }
+
     pub fn record_vote(&mut self, vote: &Signed<Vote>) {
         let held = self.latest_votes.get(&vote.validator);
         if held.is_none_or(|held| (held.height, held.round, held.phase) < (vote.height, vote.round, vote.phase)) {
@@ -170,6 +201,16 @@ mod tests {
         let mut peer = Peer::default();
         (0..20).chain([19]).for_each(|height| peer.defer_message(Message::CertificateRequest { height }));
         assert!(peer.deferred.into_iter().eq((12..20).map(|height| Message::CertificateRequest { height })));
+    }
+
+    #[test]
+    fn displaced_messages_are_limited_in_count_and_bytes() {
+        let mut peer = Peer::default();
+        (0..100).for_each(|height| peer.defer_message(Message::CertificateRequest { height }));
+        assert_eq!(peer.displaced.len(), MAX_DISPLACED_MESSAGES);
+        let transactions = vec![0; 2048 * size_of::<qledger_types::Transaction>()];
+        peer.displace_message(Message::Forward(qledger_types::Records::from_bytes(transactions).unwrap()));
+        assert!(peer.displaced.is_empty());
     }
 
     #[test]

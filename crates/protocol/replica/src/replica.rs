@@ -269,6 +269,7 @@ impl Replica {
                 self.evidence.compare_stored_proposal(context, outbox, stored, received);
             }
             Event::CertificateLoaded { search, stored } => self.continue_fork_search(search, stored),
+            Event::StateDownloadProgressed { percent } => self.block_sync.record_download_progress(context, percent),
             Event::StateFetched { height } => self.block_sync.receive_fetched_state(context, outbox, height),
             Event::Signer(response) => self.route_signer_response(*response),
             Event::SignerReset => {
@@ -319,11 +320,7 @@ impl Replica {
         loop {
             self.outbox.timers = Timers::new(self.context.now.monotonic_ms);
             if std::mem::take(&mut self.has_new_round) {
-                self.context
-                    .peers
-                    .take_deferred()
-                    .into_iter()
-                    .for_each(|(peer, message)| self.receive_message(peer, message));
+                self.receive_deferred_messages();
             }
             let environment =
                 RoundEnvironment { context: &self.context, execution: &self.execution, mempool: &self.mempool };

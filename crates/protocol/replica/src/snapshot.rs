@@ -10,7 +10,7 @@ use crate::availability::{SILENT_HEIGHT_COUNT, find_voting_error, list_silent_va
 use crate::{NodeState, Now, Replica, ReplicaStatus};
 
 /// A node this many heights behind the network reports that it is syncing.
-pub(crate) const SYNCING_LAG: u64 = 3;
+pub const SYNCING_LAG: u64 = 3;
 
 fn compute_finality_age_ms(replica: &Replica, now: Now) -> u64 {
     let tip = &replica.context.tip;

@@ -78,6 +78,10 @@ impl PartialCheckpoint {
         self.chunks.len()
     }
 
+    pub fn list_chunk_lengths(&self) -> Vec<usize> {
+        self.chunks.iter().map(|chunk| chunk.bytes.len()).collect()
+    }
+
     /// The chunks that the file did not hold when it was opened. The others are written again: after a failed sync they
     /// are only in the page cache, marked as clean.
     pub fn list_missing_chunks(&self, thread_count: usize) -> Result<Vec<usize>, StateError> {

@@ -170,6 +170,10 @@ impl SplitState {
 
     /// What the parts hold for a chunk, unverified. Evicts those pages. Keys that were never written are the local ones.
     pub fn read_chunk(&self, index: usize) -> Result<Option<Vec<u8>>, StateError> {
+        // The last piece is never shared. Without this check, a new download would first read all local keys.
+        if self.extents[index].last().is_some_and(|extent| !self.build_part_path(extent.file_index).exists()) {
+            return Ok(None);
+        }
         let mut chunk = Vec::new();
         for extent in &self.extents[index] {
             let (path, start) = (self.build_part_path(extent.file_index), chunk.len());

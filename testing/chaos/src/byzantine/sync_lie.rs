@@ -2,7 +2,7 @@
 
 use qledger_node::Interceptor;
 use qledger_state::{Manifest, StateError};
-use qledger_sync::protocol::{Offer, Request, Status, encode_response};
+use qledger_sync::protocol::{Offer, Request, Status, encode_block_range, encode_response};
 use qledger_types::{Account, Hash, HashTag, Height, PublicKey, encode, merkle};
 use serde::{Deserialize, Serialize};
 
@@ -40,7 +40,8 @@ fn forge_first_chunk(fetch: Fetch, height: Height) -> Option<Vec<u8>> {
 
 /// Also returns the state root that the manifest commits to.
 fn forge_manifest(fetch: Fetch, height: Height) -> Option<(Manifest, Hash)> {
-    let mut manifest: Manifest = borsh::from_slice(&fetch(Request::Manifest { height })?).ok()?;
+    let payload = fetch(Request::Manifest { height, index: 0 })?;
+    let (_length, mut manifest): (u32, Manifest) = borsh::from_slice(&payload).ok()?;
     let (chunk, mut leaves) = (forge_first_chunk(fetch, height)?, Vec::new());
     merkle::hash_many(HashTag::Leaf, chunk.chunks(merkle::GROUP_SIZE * size_of::<Account>()), &mut leaves);
     manifest.chunk_roots[0] = merkle::compute_root(&leaves);
@@ -78,7 +79,9 @@ impl SyncLie {
                 certified.certificate.value.result.state_root = forge_manifest(fetch, certified.header.height)?.1;
                 Some(encode(&vec![offer]))
             }
-            (Self::WrongRoot, Request::Manifest { height }) => Some(encode(&forge_manifest(fetch, height)?.0)),
+            (Self::WrongRoot, Request::Manifest { height, index }) => {
+                encode_block_range(&encode(&forge_manifest(fetch, height)?.0), index)
+            }
             (Self::WrongRoot, Request::Chunk { height, index: 0 }) => forge_first_chunk(fetch, height),
             _ => None,
         }

@@ -1,6 +1,7 @@
 //! The rate of a backfill and its effect on readiness, on a paused clock.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use qledger_storage::Ledger;
@@ -124,4 +125,25 @@ async fn node_is_ready_once_its_peers_have_supplied_nothing_for_the_stall_timeou
     assert!(is_fetching());
     sleep(4 * RETRY_DURATION).await;
     assert_eq!((ledger.list_history_gaps(), is_fetching()), (vec![1..=3], false));
+}
+
+#[tokio::test]
+async fn test_bug_3471_backfill_waits_up_to_30_seconds_for_a_validator_to_catch_up() {
+    let chain = TestChain::new(4);
+    let server = chain.open_server(4).await;
+    for (deferral_s, stays_lagging) in [(5, false), (29, true)] {
+        let ledger = chain.open_ledger(2).await;
+        chain.advance_ledger(&ledger, 3, false).await;
+        let transport = MockTransport::new([build_honest_responder(&server)]);
+        transport.is_lagging.store(true, Ordering::Relaxed);
+        let is_fetching = start_backfill(&chain, &transport, &ledger);
+        tokio::time::sleep(Duration::from_secs(deferral_s)).await;
+        assert!(is_fetching());
+        assert!(!transport.requests.lock().iter().any(|request| matches!(request, Request::Batches { .. })));
+        transport.is_lagging.store(stays_lagging, Ordering::Relaxed);
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        assert!(transport.requests.lock().iter().any(|request| matches!(request, Request::Batches { .. })));
+        tokio::time::resume();
+        wait_until(|| ledger.list_missing_batches(100).unwrap().is_empty()).await;
+    }
 }

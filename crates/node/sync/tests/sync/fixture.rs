@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -33,6 +33,9 @@ pub const STATIC_SEED: u64 = 2000;
 pub const LARGE_BLOCK_SEED: u64 = 3000;
 /// The blocks of a chain with this seed have one receipt, and never change the membership.
 pub const SMALL_BLOCK_SEED: u64 = 4000;
+/// The blocks of a chain with this seed fill `BUCKET_COUNT` buckets.
+pub const MANY_BUCKETS_SEED: u64 = 5000;
+pub const BUCKET_COUNT: u64 = 900;
 /// Three account chunks.
 pub const ACCOUNT_COUNT: u64 = 66_000;
 /// With `RECEIPTS_PER_BLOCK`, enough that a ledger writes a checkpoint in every interval.
@@ -128,7 +131,7 @@ impl TestChain {
             transitions: Vec::new(),
             genesis: Arc::clone(&self.genesis),
             verifier: self.verifier.clone(),
-            local_height,
+            get_local_height: Box::new(move || local_height),
             local_checkpoint: None,
             restart: None,
             download_directory: self.directory.path().to_owned(),
@@ -184,8 +187,10 @@ fn build_entry(verifier: &ChainVerifier, parent: &ChainTip, model: &mut ModelSta
         LARGE_BLOCK_SEED => 8 * RECEIPTS_PER_BLOCK,
         _ => RECEIPTS_PER_BLOCK,
     };
-    let receipts =
-        (0..receipt_count).map(|index| build_receipt(height + 100 + index % 3, height << 32 | index)).collect();
+    let bucket_count = if seed == MANY_BUCKETS_SEED { BUCKET_COUNT } else { 3 };
+    let receipts = (0..receipt_count)
+        .map(|index| build_receipt(height + 100 + index % bucket_count, height << 32 | index))
+        .collect();
     let outputs = Outputs::new(receipts, [5, 40_000, 65_999].map(build_change).into_iter().collect());
     let result = outputs.build_result(model.apply_outputs(&outputs));
     let (header, registry) = build_header(parent, verifier, 0, height * BLOCK_INTERVAL_MS, &body).unwrap();
@@ -242,6 +247,7 @@ pub struct MockTransport {
     /// Only the first request of each list.
     pub requests: Mutex<Vec<Request>>,
     pub latest_epoch: AtomicU64,
+    pub is_lagging: AtomicBool,
 }
 
 impl MockTransport {
@@ -295,6 +301,10 @@ impl Transport for MockTransport {
             Some(response) => Ok(response.into()),
             None => std::future::pending().await,
         }
+    }
+
+    fn is_lagging_validator(&self) -> bool {
+        self.is_lagging.load(Ordering::Relaxed)
     }
 
     fn update_membership(&self, membership: &Membership) {

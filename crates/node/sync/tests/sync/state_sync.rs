@@ -1,10 +1,14 @@
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
-use qledger_sync::protocol::{Failure, Offer, Request, Status, encode_response};
+use qledger_state::{BucketSize, Layout, LayoutExtension, Manifest, StateError};
+use qledger_sync::protocol::{
+    Failure, MAX_RESPONSE_BYTES, Offer, Request, Status, encode_block_range, encode_response,
+};
 use qledger_sync::{Server, SyncPhase, fetch_block};
-use qledger_types::{CertifiedHeader, MembershipTransition, Progress, encode};
+use qledger_types::testing::{DEFAULT_STAKES, build_genesis};
+use qledger_types::{CertifiedHeader, Hash, LIFETIME_LIMIT, MembershipTransition, Progress, encode};
 
 use crate::fixture::*;
 
@@ -224,7 +228,8 @@ async fn release_timer_deletes_a_replaced_checkpoint_30_seconds_after_its_last_r
     let chain = TestChain::new(13);
     let ledger = chain.open_ledger(4).await;
     let server = Arc::new(Server::new(Arc::clone(&ledger)));
-    let (request, checkpoint) = (Request::Manifest { height: 4 }, ledger.list_checkpoints().remove(0).checkpoint);
+    let (request, checkpoint) =
+        (Request::Manifest { height: 4, index: 0 }, ledger.list_checkpoints().remove(0).checkpoint);
     let (path, mapping) = (checkpoint.get_path().to_owned(), Arc::downgrade(&checkpoint));
     chain.advance_ledger(&ledger, 8, true).await;
     drop(checkpoint);
@@ -249,10 +254,10 @@ async fn interrupted_download_resumes_and_repairs_damage() {
     let ledger = chain.open_ledger(4).await;
     let server = Arc::new(Server::new(Arc::clone(&ledger)));
     let stall_late_chunks =
-        |request, payload| (!matches!(request, Request::Chunk { index: 3.., .. })).then_some(payload);
+        |request, payload| (!matches!(request, Request::Chunk { index: 2.., .. })).then_some(payload);
     let transport = MockTransport::new([build_lying_responder(&server, stall_late_chunks)]);
     let mut sync = RunningSync::start(&transport, chain.build_sync_options(None));
-    wait_until(|| sync.get_progress().verified_chunk_count == 3).await;
+    wait_until(|| sync.get_progress().verified_chunk_count == 2).await;
     sync.task.abort();
     assert!((&mut sync.task).await.is_err());
 
@@ -261,10 +266,18 @@ async fn interrupted_download_resumes_and_repairs_damage() {
         std::fs::File::options().write(true).open(options.download_directory.join("checkpoint.partial")).unwrap();
     std::os::unix::fs::FileExt::write_all_at(&file, b"damage", 5000).unwrap();
     chain.advance_ledger(&ledger, 8, true).await;
-    let transport = MockTransport::new([build_honest_responder(&server)]);
-    let mut sync = RunningSync::start(&transport, options);
+    let (sender, served_indexes) = std::sync::mpsc::channel();
+    let record_chunks = build_lying_responder(&server, move |request, payload| {
+        if let Request::Chunk { index, .. } = request {
+            sender.send(u64::from(index)).unwrap();
+        }
+        Some(payload)
+    });
+    let mut sync = RunningSync::start(&MockTransport::new([record_chunks]), options);
     chain.install_synced(sync.wait_for_result().await, 4);
-    assert_eq!(transport.count_chunk_requests() as u64, sync.get_progress().chunk_count - 2);
+    let mut served_indexes = Vec::from_iter(served_indexes.try_iter());
+    served_indexes.sort_unstable();
+    assert_eq!(served_indexes, Vec::from_iter((0..sync.get_progress().chunk_count).filter(|index| *index != 1)));
 }
 
 #[tokio::test]
@@ -393,7 +406,8 @@ async fn server_answers_absent_items_and_refuses_malformed_requests() {
         Request::Block { height: u64::MAX, index: 0 },
         Request::Batches { height: u64::MAX, hash: chain.verifier.0, count: u64::MAX },
         Request::Transitions { after_epoch: u64::MAX },
-        Request::Manifest { height: 3 },
+        Request::Manifest { height: 3, index: 0 },
+        Request::Manifest { height: 4, index: 1 },
         Request::Chunk { height: 4, index: u32::MAX },
     ];
     for request in absent {
@@ -429,7 +443,7 @@ async fn test_bug_709_later_joiners_do_not_cancel_the_first_download() {
     let ledger = chain.open_ledger(4).await;
     let server = Server::new(Arc::clone(&ledger));
     let is_served = |joiner, height| {
-        let request = Request::Manifest { height };
+        let request = Request::Manifest { height, index: 0 };
         request.open_response(&server.serve_request(build_peer_key(joiner), &request.encode_bytes()).into()).is_ok()
     };
     for height in (4..=24).step_by(4) {
@@ -437,4 +451,66 @@ async fn test_bug_709_later_joiners_do_not_cancel_the_first_download() {
         assert!(is_served(height as u8, height));
     }
     assert!(is_served(4, 4));
+}
+
+#[tokio::test]
+async fn test_bug_3100_small_chunks_share_a_request() {
+    let chain = TestChain::with_seed(4, MANY_BUCKETS_SEED);
+    let transport = MockTransport::new([build_honest_responder(&chain.open_server(4).await)]);
+    // The server ends a list after 0.1 s of this clock.
+    tokio::time::pause();
+    let mut sync = RunningSync::start(&transport, chain.build_sync_options(None));
+    chain.install_synced(sync.wait_for_result().await, 4);
+    assert!(sync.get_progress().chunk_count > BUCKET_COUNT);
+    // Two full chunks, and 904 small ones.
+    assert_eq!(transport.count_chunk_requests(), 2 + 4);
+}
+
+/// Both windows of a state of version 2 are full.
+#[tokio::test(start_paused = true)]
+async fn test_bug_3470_manifest_may_exceed_the_response_limit() {
+    let build_buckets = |first_key| {
+        Vec::from_iter((first_key..first_key + LIFETIME_LIMIT).map(|expiry| BucketSize { expiry, hash_count: 1 }))
+    };
+    let extension = Some(LayoutExtension { payment_buckets: build_buckets(1), ..Default::default() });
+    let buckets = build_buckets(LIFETIME_LIMIT + 1);
+    let layout = Layout { height: LIFETIME_LIMIT, account_count: ACCOUNT_COUNT, buckets, extension };
+    let chunk_count = 3 + 2 * LIFETIME_LIMIT;
+    let manifest = Manifest { layout, chunk_roots: vec![Hash::ZERO; chunk_count as usize] };
+    let Err(StateError::RootMismatch { actual: state_root, .. }) = manifest.verify_root(&Hash::ZERO) else {
+        panic!("the manifest is malformed")
+    };
+    let manifest = encode(&manifest);
+    assert!(manifest.len() > MAX_RESPONSE_BYTES);
+    let responder: Responder = Arc::new(move |request| match request {
+        Request::Offers { .. } => Some(encode_response(Status::Found, &encode(&vec![Offer::Genesis]))),
+        Request::Manifest { index, .. } => Some(encode_response(Status::Found, &encode_block_range(&manifest, index)?)),
+        _ => None,
+    });
+    let chain = TestChain::new(0);
+    let mut options = chain.build_sync_options(None);
+    // The genesis offer stands for any state root without a certificate.
+    options.genesis = Arc::new(build_genesis(&DEFAULT_STAKES, state_root, ACCOUNT_COUNT));
+    let sync = RunningSync::start(&MockTransport::new([responder]), options);
+    wait_until(|| sync.get_progress().chunk_count == chunk_count).await;
+}
+
+#[tokio::test]
+async fn test_bug_3043_download_ends_when_block_sync_reaches_its_height() {
+    let chain = TestChain::new(4);
+    let transport = MockTransport::new([corrupt_chunks(&chain.open_server(4).await, |_| None)]);
+    let (mut options, local_height) = (chain.build_sync_options(None), Arc::new(AtomicU64::new(1)));
+    let shared_height = Arc::clone(&local_height);
+    options.get_local_height = Box::new(move || Some(shared_height.load(Ordering::Relaxed)));
+    (options.settings.max_catch_up_heights, options.settings.request_timeout_ms) = (0, 3_600_000);
+    let path = options.download_directory.join("checkpoint.partial");
+    tokio::time::pause();
+    let mut sync = RunningSync::start(&transport, options);
+    wait_until(|| transport.count_chunk_requests() > 0).await;
+    local_height.store(3, Ordering::Relaxed);
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    assert!(!sync.task.is_finished() && path.exists());
+    local_height.store(4, Ordering::Relaxed);
+    assert!(sync.wait_for_result().await.is_none());
+    assert!(!path.exists());
 }

@@ -181,6 +181,42 @@ fn one_state_sync_runs_at_a_time_and_is_retried_after_a_delay() {
 }
 
 #[test]
+fn test_bug_3043_overtaken_download_is_repeated_only_at_a_larger_lag() {
+    for (network_height, expects_request) in [(1999, false), (2000, true)] {
+        let mut fixture = Fixture::new(&[0], network_height);
+        assert!(fixture.requests_state(0));
+        Arc::make_mut(&mut fixture.context.tip).height = 1000;
+        fixture.receive_state(None);
+        assert_eq!(fixture.requests_state(60_000), expects_request, "network height {network_height}");
+    }
+}
+
+#[test]
+fn overtaken_download_does_not_count_after_the_node_has_caught_up() {
+    let mut fixture = Fixture::new(&[0], 1000);
+    assert!(fixture.requests_state(0));
+    Arc::make_mut(&mut fixture.context.tip).height = 1000;
+    fixture.receive_state(None);
+    assert!(!fixture.requests_state(60_000));
+    fixture.context.peers.get_mut(&fixture.context.get_key(0)).unwrap().record_position(1032, 0, None);
+    fixture.block_sync.record_claim(1032);
+    assert!(fixture.requests_state(60_000));
+}
+
+#[test]
+fn test_bug_3471_block_requests_pause_only_while_the_download_advances() {
+    let mut fixture = Fixture::new(&[0], 1000);
+    assert!(fixture.requests_state(0));
+    // The last two reports follow a move to another checkpoint.
+    for (time_ms, percent) in [(0, 0), (900, 2), (1800, 10), (2000, 0), (2700, 11)] {
+        fixture.context.now.monotonic_ms = time_ms;
+        fixture.block_sync.record_download_progress(&fixture.context, percent);
+        assert_eq!(fixture.request_blocks(time_ms + 99), [], "after {time_ms} ms");
+    }
+    assert_eq!(fixture.request_blocks(2800).len(), FETCH_WINDOW as usize);
+}
+
+#[test]
 fn pruned_history_starts_a_state_sync_at_a_small_lag() {
     let mut fixture = Fixture::new(&[0], 20);
     let (height, peer) = fixture.request_blocks(0)[0];

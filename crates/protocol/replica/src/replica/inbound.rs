@@ -109,6 +109,16 @@ impl Replica {
         }
     }
 
+    pub(super) fn receive_deferred_messages(&mut self) {
+        let (height, mut messages) = (self.context.get_height(), Vec::new());
+        // The proposal would only make a node that is behind execute a block whose outputs it already has.
+        if !self.block_sync.has_fetched_block(height) {
+            messages = self.context.peers.take_displaced(height);
+        }
+        messages.extend(self.context.peers.take_deferred());
+        messages.into_iter().for_each(|(peer, message)| self.receive_message(peer, message));
+    }
+
     /// The peer's certificate is verified only now, and its earlier ones may have used up its budget meanwhile.
     pub(super) fn continue_fork_search(&mut self, search: ForkSearch, stored: Option<StoredCertificate>) {
         let (peer, now_ms) = (search.peer, self.context.now.monotonic_ms);
