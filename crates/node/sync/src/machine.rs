@@ -279,7 +279,8 @@ impl Machine {
                 self.stage = Stage::Deciding(Probe::default());
             }
             Event::FileOpened { attempt, chunk_lengths, missing } => {
-                self.stage = Stage::FetchingChunks { attempt, schedule: Schedule::new(chunk_lengths, missing) };
+                let schedule = Schedule::new(chunk_lengths, missing, self.settings.max_requests);
+                self.stage = Stage::FetchingChunks { attempt, schedule };
             }
         }
     }

@@ -27,7 +27,9 @@ pub(crate) struct Schedule {
 }
 
 impl Schedule {
-    pub fn new(chunk_lengths: Vec<usize>, missing: BTreeSet<u32>) -> Self {
+    /// Forms about `min_group_count` groups or more, so that a small state is spread over the sources too.
+    pub fn new(chunk_lengths: Vec<usize>, missing: BTreeSet<u32>, min_group_count: usize) -> Self {
+        let max_group_length = missing.len().div_ceil(min_group_count).min(MAX_LIST_REQUESTS);
         let total = DownloadSize { chunk_count: chunk_lengths.len(), byte_count: chunk_lengths.iter().sum() };
         let (mut verified, mut groups, mut group_bytes) = (total, Vec::<Vec<u32>>::new(), 0);
         for index in missing {
@@ -36,7 +38,7 @@ impl Schedule {
             verified.byte_count -= length;
             group_bytes += length;
             match groups.last_mut() {
-                Some(group) if group_bytes <= MAX_CHUNK_BYTES && group.len() < MAX_LIST_REQUESTS => group.push(index),
+                Some(group) if group_bytes <= MAX_CHUNK_BYTES && group.len() < max_group_length => group.push(index),
                 _ => {
                     groups.push(vec![index]);
                     group_bytes = length;

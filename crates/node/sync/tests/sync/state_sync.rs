@@ -462,8 +462,8 @@ async fn test_bug_3100_small_chunks_share_a_request() {
     let mut sync = RunningSync::start(&transport, chain.build_sync_options(None));
     chain.install_synced(sync.wait_for_result().await, 4);
     assert!(sync.get_progress().chunk_count > BUCKET_COUNT);
-    // Two full chunks, and 904 small ones.
-    assert_eq!(transport.count_chunk_requests(), 2 + 4);
+    // Two full chunks, and one list of small ones for each request that may be in flight.
+    assert_eq!(transport.count_chunk_requests(), 2 + 24);
 }
 
 /// Both windows of a state of version 2 are full.
