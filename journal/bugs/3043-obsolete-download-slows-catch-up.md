@@ -8,7 +8,7 @@ A model tester found it on c2c08686.
 after block sync had passed its checkpoint. The next one then started at once.
 
 **Fix.** A download ends when the ledger reaches its height. The next one starts only at a lag above the blocks that the node finalized meanwhile, because block sync would overtake it again.
-The validator votes after 8 s (measured once). That gain is the faster download's, and only the tests show the two rules.
+The validator votes after 8 to 15 s (measured three times). That gain is the faster download's, and only the tests show the two rules.
 
 Ending a download once the ledger is near its height was rejected: if block sync is no faster than the chain, every download would end that way.
 

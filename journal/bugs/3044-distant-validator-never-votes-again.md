@@ -7,7 +7,7 @@ A model tester found it on c2c08686.
 **Cause.** A fetched block arrives a round trip after its claim, so block sync keeps a constant lag. Only the proposals and votes of the heights in between close it, and a node kept 8 messages of each peer: 3 or 4 heights.
 
 **Fix.** It also keeps up to 64 earlier messages of each peer, within 256 KiB. That covers every lag that block sync holds with its 8 requests. It handles them only at their height,
-and only if it has not fetched that block, so that a node far behind executes nothing more. The validator votes after 4 s (measured once).
+and only if it has not fetched that block, so that a node far behind executes nothing more. The validator votes after 3 to 5 s (measured three times).
 
 Raising the limit of 8 was rejected: it counts proposals of any size, and every new round handles all of those messages again.
 

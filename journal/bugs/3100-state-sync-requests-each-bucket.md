@@ -8,7 +8,7 @@ Rule version 4 has one bucket for each second, so this now takes a lifetime of h
 **Cause.** Each bucket is a chunk, a request named one chunk, and the window counted requests. The rules for a slow download and for a move to a newer checkpoint counted chunks too.
 
 **Fix.** Small chunks share a request list of up to 256 chunks and 1.5 MiB, and both rules count bytes.
-The same state is installed after 2 s, and the vote comes after 4 s. With a 12-hour lifetime and 42,601 chunks, they take 3 and 5 s (each measured once).
+The same state is installed after 2 s, and the vote comes after 3 to 4 s (measured three times). With a 12-hour lifetime and 42,601 chunks, they take 3 and 5 s (once).
 
 Larger chunks were rejected: a chunk is a subtree of one bucket, in the stored checkpoints too. A wider window would need a connection for each request.
 

@@ -18,6 +18,8 @@ use crate::{PeerFault, SyncPhase, SyncProgress, SyncSettings};
 const QUERY_INTERVAL_MS: u64 = 1000;
 /// Nodes that start together refuse queries until their ledgers are open.
 const QUERY_RETRY_MS: u64 = 200;
+/// Before a download, block sync requests the same block, and more probes would only take its share of a busy link.
+const MAX_HEDGED_PROBES: usize = 3;
 /// A download moves to a newer checkpoint by choice only while under this share of it is done.
 const UPGRADE_LIMIT_PERCENT: usize = 10;
 /// A download is slow once it is `request_timeout_ms` behind this rate.
@@ -412,12 +414,13 @@ impl Machine {
         };
         let candidate = self.find_probe_candidate(now_ms);
         if let (Some(height), Stage::Deciding(probe)) = (state_height.filter(is_near), &mut self.stage) {
-            if probe.is_found {
+            if probe.is_found || self.ledger_height > Some(height) {
                 return self.actions.push(finish);
             }
             // Blocks are large, so one peer is asked first, and two more for each that fails.
             let is_due = 2 * probe.pending.len() <= probe.asked.len()
-                || now_ms - probe.last_request_ms >= self.settings.hedge_delay_ms;
+                || (now_ms - probe.last_request_ms >= self.settings.hedge_delay_ms
+                    && (self.downloaded.is_some() || probe.pending.len() < MAX_HEDGED_PROBES));
             if let Some(peer) = candidate.filter(|_| is_due) {
                 probe.asked.insert(peer);
                 probe.pending.insert(peer);

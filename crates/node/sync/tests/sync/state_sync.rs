@@ -514,3 +514,20 @@ async fn test_bug_3043_download_ends_when_block_sync_reaches_its_height() {
     assert!(sync.wait_for_result().await.is_none());
     assert!(!path.exists());
 }
+
+#[tokio::test]
+async fn test_bug_3472_late_probes_are_limited_and_end_when_block_sync_advances() {
+    let chain = TestChain::new(4);
+    let stall_blocks = |request, payload| (!matches!(request, Request::Block { .. })).then_some(payload);
+    let transport = MockTransport::new(vec![build_lying_responder(&chain.open_server(4).await, stall_blocks); 20]);
+    let (mut options, local_height) = (chain.build_sync_options(None), Arc::new(AtomicU64::new(1)));
+    let shared_height = Arc::clone(&local_height);
+    options.get_local_height = Box::new(move || Some(shared_height.load(Ordering::Relaxed)));
+    options.settings.request_timeout_ms = 3_600_000;
+    tokio::time::pause();
+    let mut sync = RunningSync::start(&transport, options);
+    tokio::time::sleep(Duration::from_secs(9)).await;
+    assert_eq!(transport.requests.lock().iter().filter(|request| matches!(request, Request::Block { .. })).count(), 3);
+    local_height.store(2, Ordering::Relaxed);
+    assert!(sync.wait_for_result().await.is_none());
+}
