@@ -41,7 +41,7 @@ impl<B: Backend> Term<B> {
     pub fn broadcast_integer(backend: B, integer: &Integer) -> Self {
         let mut words = [backend.broadcast_word(0); 5];
         for index in 0..5 {
-            words[index] = backend.broadcast_word(B::encode_word(integer[index]));
+            words[index] = backend.broadcast_word(integer[index]);
         }
         Self(backend, words)
     }
@@ -52,7 +52,7 @@ impl<B: Backend> Term<B> {
         let mut lanes = [[0; MAX_LANE_COUNT]; 5];
         for (lane, integer) in (0..B::LANE_COUNT).zip(integers) {
             for index in 0..5 {
-                lanes[index][lane] = B::encode_word(integer[index]);
+                lanes[index][lane] = integer[index];
             }
         }
         let mut term = Self::broadcast_integer(backend, &ZERO);
@@ -69,7 +69,7 @@ impl<B: Backend> Term<B> {
         for (index, vector) in self.1.iter().enumerate() {
             let lanes = self.0.store_lanes(*vector);
             for lane in 0..B::LANE_COUNT {
-                words[lane][index] = B::decode_word(lanes[lane]);
+                words[lane][index] = lanes[lane];
             }
         }
         words
@@ -99,7 +99,7 @@ impl<B: Backend> Term<B> {
 impl<B: Backend> Factor<B> {
     #[inline(always)]
     pub fn broadcast_integer(backend: B, integer: &Integer) -> Self {
-        Self(backend, Term::broadcast_integer(backend, integer).1)
+        Term::broadcast_integer(backend, integer).to_factor()
     }
 
     #[inline(always)]

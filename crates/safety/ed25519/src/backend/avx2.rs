@@ -1,150 +1,176 @@
-//! Four lanes with AVX2. A word holds two 32-bit limbs: the low one has the word's weight, and the high one 2^26 times
-//! that.
+//! Four lanes with AVX2 and FMA. Two fused multiply-adds give the exact high and low halves of a product of 51-bit
+//! words, which needs fewer instructions than AVX2's 32-bit integer multiplications (`journal/signatures.md`).
 //!
-//! A term's low limbs are below 2^26 and its high limbs below 2^25 + 2^18. A factor's are below 3 * 2^26 and
-//! 3 * 2^25 + 2^18. So 19 times a low limb and 38 times a high limb fit in 32 bits, and a column of a product is below
-//! 2^63.
+//! A term's words are integers below 2^58. A factor's word is the `f64` `n * 2^-51`, for an integer `n` with
+//! `-2^50 <= n < 2^50 + 2^15`. Only the high halves are rounded, and no value is subnormal.
 
 use std::arch::asm;
 use std::arch::x86_64::*;
 
-use super::{Backend, LaneIndexes, LaneMask, MAX_LANE_COUNT, MODULUS_WORDS, Operation, Record, unroll_loop};
+use super::{Backend, LaneIndexes, LaneMask, MAX_LANE_COUNT, MODULUS_WORDS, Operation, Record, WORD_MASK, unroll_loop};
 
 type Words = [__m256i; 5];
-type Limbs = [__m256i; 10];
+
+/// From 2 to 4 inclusive, an `f64` is a multiple of this unit, and its bits count the units.
+const UNIT: f64 = 1.0 / (1_u64 << 51) as f64;
+/// Adding a value from -1 to 1 rounds that value to a multiple of [`UNIT`].
+const HIGH_OFFSET: f64 = 3.0;
+/// The same for the low halves, which are multiples of `UNIT * UNIT`.
+const LOW_OFFSET: f64 = HIGH_OFFSET * UNIT;
 
 #[derive(Clone, Copy)]
 pub struct Avx2(());
 
 impl Avx2 {
     pub fn detect_support() -> Option<Self> {
-        (is_x86_feature_detected!("avx2") && is_x86_feature_detected!("bmi2")).then_some(Self(()))
+        let is_supported =
+            is_x86_feature_detected!("avx2") && is_x86_feature_detected!("fma") && is_x86_feature_detected!("bmi2");
+        is_supported.then_some(Self(()))
     }
 }
 
-/// Only the low 32 bits of each returned limb are meaningful.
+/// Returns `vector`, as a value that the optimizer knows nothing about. Otherwise it reorders a product's sums until
+/// they no longer fit in registers, and turns shifts and additions into slower multiplications.
 #[inline]
-#[target_feature(enable = "avx2")]
-fn unpack_limbs(words: &Words) -> Limbs {
-    let mut limbs = [words[0]; 10];
-    unroll_loop!(i in [0, 1, 2, 3, 4] {
-        (limbs[2 * i], limbs[2 * i + 1]) = (words[i], _mm256_srli_epi64::<32>(words[i]));
-    });
-    limbs
-}
-
-// The next three functions only restrain the optimizer. Without them it reorders a product's sums until they no longer
-// fit in registers, and widens the multiplications by 19 to 64 bits, which costs a tenth of a verification.
-
-/// Returns `vector`, as a value that the optimizer knows nothing about.
-#[inline]
-#[target_feature(enable = "avx2")]
+#[target_feature(enable = "avx2,fma")]
 fn hide_vector(mut vector: __m256i) -> __m256i {
     // SAFETY: the template has no instruction.
-    unsafe { asm!("/* {0} */", inout(ymm_reg) vector, options(nomem, nostack, preserves_flags)) };
+    unsafe { asm!("/* {0} */", inout(ymm_reg) vector, options(pure, nomem, nostack, preserves_flags)) };
     vector
 }
 
-/// Reads `vector` from memory at each use, so that it occupies no register.
+/// Reads `word` from memory at each use, so that it occupies no register.
 #[inline(always)]
-fn read_vector(vector: &__m256i) -> __m256i {
-    // SAFETY: a reference is valid and aligned.
-    unsafe { std::ptr::read_volatile(vector) }
+fn read_word(word: &__m256i) -> __m256d {
+    // SAFETY: a reference is valid and aligned, and both types have the same layout and accept any bits.
+    unsafe { std::ptr::read_volatile(std::ptr::from_ref(word).cast()) }
 }
 
-/// Multiplies the low 32 bits of each lane by `MULTIPLIER`.
 #[inline]
-#[target_feature(enable = "avx2")]
-fn scale_limb<const MULTIPLIER: u64>(limb: __m256i) -> __m256i {
-    let multipliers: &[u64; 4] = const { &[MULTIPLIER; 4] };
-    let product;
-    // SAFETY: the instruction needs only AVX2, and reads the 32 bytes of `multipliers`.
-    unsafe {
-        asm!(
-            "vpmuludq {}, {}, [{}]",
-            lateout(ymm_reg) product,
-            in(ymm_reg) limb,
-            in(reg) multipliers,
-            options(pure, readonly, nostack, preserves_flags),
-        );
-    }
-    product
+#[target_feature(enable = "avx2,fma")]
+fn add_constant(vector: __m256i, constant: u64) -> __m256i {
+    _mm256_add_epi64(vector, _mm256_set1_epi64x(constant as i64))
 }
 
-/// Returns a term. Two interleaved carry chains halve the latency.
+/// Accepts words below 2^61, and returns a factor.
 #[inline]
-#[target_feature(enable = "avx2")]
-fn carry_columns(mut columns: Limbs) -> Words {
-    unroll_loop!(i in [0, 4, 1, 5, 2, 6, 3, 7, 4, 8, 9, 0] {
-        let (mut carry, mask) = match i % 2 {
-            0 => (_mm256_srli_epi64::<26>(columns[i]), (1 << 26) - 1),
-            _ => (_mm256_srli_epi64::<25>(columns[i]), (1 << 25) - 1),
-        };
-        if i == 9 {
-            // The carry can exceed 32 bits, so 19 is applied as 1 + 2 + 16.
-            let triple = _mm256_add_epi64(carry, hide_vector(_mm256_add_epi64(carry, carry)));
-            carry = _mm256_add_epi64(triple, hide_vector(_mm256_slli_epi64::<4>(carry)));
+#[target_feature(enable = "avx2,fma")]
+fn carry_words(words: &Words) -> Words {
+    // The bits of 2.0 are bit 62 alone. With it, a masked word is already an `f64`, and a carry is 2^11 too large.
+    const EXPONENT: u64 = 2.0_f64.to_bits();
+    const CENTER: u64 = 1 << 50;
+    let (mut biased, mut factor) = (*words, *words);
+    unroll_loop!(i in [0, 1, 2, 3, 4] { biased[i] = hide_vector(add_constant(words[i], EXPONENT + CENTER)) });
+    unroll_loop!(i in [0, 1, 2, 3, 4] {
+        let (mut carry, mut excess) = (_mm256_srli_epi64::<51>(biased[(i + 4) % 5]), EXPONENT >> 51);
+        if i == 0 {
+            (carry, excess) = (_mm256_mul_epu32(carry, _mm256_set1_epi64x(19)), 19 * excess);
         }
-        columns[i] = _mm256_and_si256(columns[i], _mm256_set1_epi64x(mask));
-        columns[(i + 1) % 10] = _mm256_add_epi64(columns[(i + 1) % 10], carry);
+        let masked = _mm256_and_si256(biased[i], _mm256_set1_epi64x((EXPONENT | WORD_MASK) as i64));
+        let word = _mm256_castsi256_pd(_mm256_add_epi64(masked, carry));
+        factor[i] = _mm256_castpd_si256(_mm256_sub_pd(word, _mm256_set1_pd(f64::from_bits(EXPONENT + CENTER + excess))));
     });
-    let mut words = [columns[0]; 5];
-    unroll_loop!(i in [0, 1, 2, 3, 4] {
-        words[i] = _mm256_or_si256(columns[2 * i], _mm256_slli_epi64::<32>(columns[2 * i + 1]));
-    });
-    words
+    factor
 }
 
-/// A product of two high limbs counts twice, and one beyond bit 255 counts 19 times.
-#[inline(never)]
-#[target_feature(enable = "avx2")]
-fn multiply_words(left: &Words, right: &Words) -> Words {
-    let (mut high_limbs, mut doubled_limbs) = (*left, *left);
-    unroll_loop!(i in [0, 1, 2, 3, 4] {
-        high_limbs[i] = _mm256_srli_epi64::<32>(left[i]);
-        doubled_limbs[i] = _mm256_add_epi32(high_limbs[i], high_limbs[i]);
-    });
-    let mut columns = [_mm256_setzero_si256(); 10];
-    unroll_loop!(j in [0, 1, 2, 3, 4, 5, 6, 7, 8, 9] {
-        let word = read_vector(&right[j / 2]);
-        let limb = hide_vector(if j & 1 == 0 { word } else { _mm256_srli_epi64::<32>(word) });
-        let wrapped_limb = scale_limb::<19>(limb);
-        unroll_loop!(i in [0, 1, 2, 3, 4, 5, 6, 7, 8, 9] {
-            let left_limbs = if i & 1 == 0 { left } else if j & 1 == 0 { &high_limbs } else { &doubled_limbs };
-            let right_limb = if i + j >= 10 { wrapped_limb } else { limb };
-            let product = _mm256_mul_epu32(right_limb, read_vector(&left_limbs[i / 2]));
-            columns[(i + j) % 10] = hide_vector(_mm256_add_epi64(columns[(i + j) % 10], product));
+/// The columns of a product. Each is a wrapping sum of the bits of halves, which include their offsets.
+struct Columns {
+    sums: [__m256i; 10],
+    /// The sum of those offsets, which the optimizer computes.
+    offsets: [u64; 10],
+    /// [`HIGH_OFFSET`], and its sum with [`LOW_OFFSET`]. They are hidden, so that they stay in registers.
+    constants: [__m256d; 2],
+}
+
+impl Columns {
+    #[inline]
+    #[target_feature(enable = "avx2,fma")]
+    fn new() -> Self {
+        let hide_constant = |value| _mm256_castsi256_pd(hide_vector(_mm256_castpd_si256(_mm256_set1_pd(value))));
+        let constants = [hide_constant(HIGH_OFFSET), hide_constant(HIGH_OFFSET + LOW_OFFSET)];
+        Self { sums: [_mm256_setzero_si256(); 10], offsets: [0; 10], constants }
+    }
+
+    /// Adds one or two products whose absolute values sum to less than 1. Each low half is at most `UNIT / 2`, so two
+    /// fit around [`LOW_OFFSET`].
+    #[inline]
+    #[target_feature(enable = "avx2,fma")]
+    fn add_products<const COUNT: usize>(&mut self, column: usize, products: [(__m256i, &__m256i); COUNT]) {
+        const { assert!(COUNT == 1 || COUNT == 2) };
+        let add_product = |(left, right), addend| _mm256_fmadd_pd(_mm256_castsi256_pd(left), read_word(right), addend);
+        let [high_offset, both_offsets] = self.constants;
+        let mut high = add_product(products[0], high_offset);
+        let mut low = add_product(products[0], _mm256_sub_pd(both_offsets, high));
+        if let Some(&second) = products.get(1) {
+            let first_high = high;
+            high = add_product(second, first_high);
+            low = _mm256_add_pd(low, add_product(second, _mm256_sub_pd(first_high, high)));
+        }
+        self.add_half(column, low, LOW_OFFSET);
+        self.add_half(column + 1, high, HIGH_OFFSET);
+    }
+
+    #[inline]
+    #[target_feature(enable = "avx2,fma")]
+    fn add_half(&mut self, column: usize, half: __m256d, offset: f64) {
+        self.sums[column] = hide_vector(_mm256_add_epi64(self.sums[column], _mm256_castpd_si256(half)));
+        self.offsets[column] = self.offsets[column].wrapping_add(offset.to_bits());
+    }
+
+    /// Returns a term. A column plus 19 times its upper one is within ±126 * 2^50, so adding 64 p makes it positive.
+    #[inline]
+    #[target_feature(enable = "avx2,fma")]
+    fn fold_upper_columns(&self) -> Words {
+        let mut term = [self.sums[0]; 5];
+        unroll_loop!(i in [0, 1, 2, 3, 4] {
+            let upper = self.sums[i + 5];
+            let doubled = hide_vector(_mm256_add_epi64(upper, upper));
+            let multiple = _mm256_add_epi64(doubled, hide_vector(_mm256_slli_epi64::<4>(upper)));
+            let offset = self.offsets[i].wrapping_add(self.offsets[i + 5].wrapping_mul(19));
+            let word = hide_vector(_mm256_add_epi64(_mm256_add_epi64(self.sums[i], upper), multiple));
+            term[i] = add_constant(word, (64 * MODULUS_WORDS[i]).wrapping_sub(offset));
         });
-    });
-    carry_columns(columns)
+        term
+    }
 }
 
-/// Like [`multiply_words`], but a product of two different limbs is computed once and doubled.
-#[inline]
-#[target_feature(enable = "avx2")]
-fn square_words(factor: &Words) -> Words {
-    let limbs = unpack_limbs(factor);
-    let (mut doubled_limbs, mut wrapped_limbs) = (limbs, limbs);
-    unroll_loop!(i in [0, 1, 2, 3, 4, 5, 6, 7, 8] { doubled_limbs[i] = _mm256_add_epi32(limbs[i], limbs[i]) });
-    unroll_loop!(j in [6, 8] { wrapped_limbs[j] = scale_limb::<19>(limbs[j]) });
-    unroll_loop!(j in [5, 7, 9] { wrapped_limbs[j] = scale_limb::<38>(limbs[j]) });
-    let mut columns = [_mm256_setzero_si256(); 10];
-    unroll_loop!(column in [0, 4, 1, 5, 2, 6, 3, 7, 8, 9] {
-        unroll_loop!(i in [0, 1, 2, 3, 4, 5, 6, 7, 8, 9] {
-            let j = (column + 10 - i) % 10;
-            if i <= j {
-                let doubling_count = usize::from(i < j) + (i & j & 1);
-                let (right, right_doubling_count) = match (i > column, doubling_count) {
-                    (true, _) => (wrapped_limbs[j], j & 1),
-                    (false, 2) => (doubled_limbs[j], 1),
-                    (false, _) => (limbs[j], 0),
-                };
-                let left = if doubling_count > right_doubling_count { doubled_limbs[i] } else { limbs[i] };
-                columns[column] = _mm256_add_epi64(columns[column], _mm256_mul_epu32(left, right));
+#[inline(never)]
+#[target_feature(enable = "avx2,fma")]
+fn multiply_words(&left: &Words, right: &Words) -> Words {
+    let mut columns = Columns::new();
+    unroll_loop!(column in [4, 0, 5, 1, 6, 2, 7, 3, 8] {
+        unroll_loop!(pair in [0, 1, 2] {
+            let (i, last) = (column.saturating_sub(4) + 2 * pair, column.min(4));
+            if i < last {
+                columns.add_products(column, [(left[i], &right[column - i]), (left[i + 1], &right[column - i - 1])]);
+            } else if i == last {
+                columns.add_products(column, [(left[i], &right[column - i])]);
             }
         });
     });
-    carry_columns(columns)
+    columns.fold_upper_columns()
+}
+
+/// A product of words is barely above 1/4 at most, so a doubled one may be paired only with a square.
+#[inline]
+#[target_feature(enable = "avx2,fma")]
+fn square_words([a, b, c, d, e]: &Words) -> Words {
+    let double_word = |word| _mm256_castpd_si256(_mm256_add_pd(_mm256_castsi256_pd(word), _mm256_castsi256_pd(word)));
+    let (two_a, two_b, two_c, two_d) = (double_word(*a), double_word(*b), double_word(*c), double_word(*d));
+    let mut columns = Columns::new();
+    columns.add_products(4, [(*c, c), (two_a, e)]);
+    columns.add_products(4, [(two_b, d)]);
+    columns.add_products(0, [(*a, a)]);
+    columns.add_products(5, [(two_b, e)]);
+    columns.add_products(5, [(two_c, d)]);
+    columns.add_products(1, [(two_a, b)]);
+    columns.add_products(6, [(*d, d), (two_c, e)]);
+    columns.add_products(2, [(*b, b), (two_a, c)]);
+    columns.add_products(7, [(two_d, e)]);
+    columns.add_products(3, [(two_a, d)]);
+    columns.add_products(3, [(two_b, c)]);
+    columns.add_products(8, [(*e, e)]);
+    columns.fold_upper_columns()
 }
 
 impl Backend for Avx2 {
@@ -153,22 +179,12 @@ impl Backend for Avx2 {
 
     #[inline(always)]
     fn run_vectorized<T>(self, function: impl FnOnce() -> T) -> T {
-        #[target_feature(enable = "avx2,bmi2")]
+        #[target_feature(enable = "avx2,fma,bmi2")]
         fn call_function<T>(function: impl FnOnce() -> T) -> T {
             function()
         }
-        // SAFETY: `self` proves AVX2 and BMI2.
+        // SAFETY: `self` proves AVX2, FMA and BMI2.
         unsafe { call_function(function) }
-    }
-
-    #[inline(always)]
-    fn encode_word(value: u64) -> u64 {
-        value & ((1 << 26) - 1) | value >> 26 << 32
-    }
-
-    #[inline(always)]
-    fn decode_word(word: u64) -> u64 {
-        u64::from(word as u32) + (word >> 32 << 26)
     }
 
     #[inline(always)]
@@ -249,49 +265,50 @@ impl Backend for Avx2 {
     fn add_terms(self, left: &Words, right: &Words) -> Words {
         let mut sum = *left;
         for index in 0..5 {
-            // SAFETY: `self` proves AVX2.
-            sum[index] = unsafe { _mm256_add_epi32(left[index], right[index]) };
+            sum[index] = self.combine_vectors(Operation::Add, left[index], right[index]);
         }
-        sum
+        self.convert_to_factor(&sum)
     }
 
     #[inline(always)]
     fn subtract_terms(self, left: &Words, right: &Words) -> Words {
-        let mut negated = *right;
+        let mut difference = *left;
         for index in 0..5 {
-            let bias = self.broadcast_word(2 * Self::encode_word(MODULUS_WORDS[index]));
-            // SAFETY: `self` proves AVX2.
-            negated[index] = unsafe { _mm256_sub_epi32(bias, right[index]) };
+            // SAFETY: `self` proves AVX2 and FMA.
+            difference[index] =
+                unsafe { add_constant(_mm256_sub_epi64(left[index], right[index]), 256 * MODULUS_WORDS[index]) };
         }
-        self.add_terms(left, &negated)
+        self.convert_to_factor(&difference)
     }
 
     #[inline(always)]
     fn multiply_factors(self, left: &Words, right: &Words) -> Words {
-        // SAFETY: `self` proves AVX2.
+        // SAFETY: `self` proves AVX2 and FMA.
         unsafe { multiply_words(left, right) }
     }
 
     #[inline(always)]
     fn square_factor(self, factor: &Words) -> Words {
-        // SAFETY: `self` proves AVX2.
+        // SAFETY: `self` proves AVX2 and FMA.
         unsafe { square_words(factor) }
     }
 
     #[inline(always)]
     fn convert_to_factor(self, term: &Words) -> Words {
-        *term
+        // SAFETY: `self` proves AVX2 and FMA.
+        unsafe { carry_words(term) }
     }
 
     #[inline(always)]
     fn convert_to_term(self, factor: &Words) -> Words {
-        // SAFETY: `self` proves AVX2.
-        unsafe {
-            let mut limbs = unpack_limbs(factor);
-            for limb in &mut limbs {
-                *limb = _mm256_and_si256(*limb, self.broadcast_word(u32::MAX.into()));
-            }
-            carry_columns(limbs)
+        let mut term = *factor;
+        for index in 0..5 {
+            // SAFETY: `self` proves AVX2 and FMA.
+            term[index] = unsafe {
+                let word = _mm256_add_pd(_mm256_castsi256_pd(factor[index]), _mm256_set1_pd(HIGH_OFFSET));
+                add_constant(_mm256_castpd_si256(word), MODULUS_WORDS[index].wrapping_sub(HIGH_OFFSET.to_bits()))
+            };
         }
+        term
     }
 }

@@ -3,6 +3,7 @@
 //! An element is five 64-bit words, and word `i` has the weight 2^(51 i). Carries are lazy, so each backend states two
 //! bounds for its words: one for a *term*, which may be added or subtracted, and one for a *factor*, which may be
 //! multiplied. The types of [`crate::field`] keep the two apart, so no formula can overflow a word.
+//! A term's words are unsigned integers. A factor's format is private to its backend.
 
 #[cfg(target_arch = "x86_64")]
 pub mod avx2;
@@ -43,15 +44,6 @@ pub trait Backend: Copy {
 
     /// Calls `function` with the backend's instructions enabled. Only the code that is inlined into it can use them.
     fn run_vectorized<T>(self, function: impl FnOnce() -> T) -> T;
-
-    /// Converts an integer below 2^51 to a word of a term.
-    fn encode_word(value: u64) -> u64 {
-        value
-    }
-
-    fn decode_word(word: u64) -> u64 {
-        word
-    }
 
     fn broadcast_word(self, word: u64) -> Self::Vector;
     fn load_lanes(self, lanes: &[u64; MAX_LANE_COUNT]) -> Self::Vector;

@@ -1,68 +1,113 @@
 //! Compares every backend with big integers, at the limb bounds that the backend states.
 
+use std::ops::Range;
+
 use crypto_bigint::{NonZero, U512};
 use proptest::prelude::*;
 
 use super::*;
+use crate::backend::MODULUS_WORDS;
 #[cfg(target_arch = "x86_64")]
 use crate::backend::{avx2::Avx2, ifma::Ifma};
 
 const MODULUS: NonZero<U512> = NonZero::<U512>::new_unwrap(U512::ONE.shl_vartime(255).wrapping_sub(&U512::from_u8(19)));
 
-/// The exclusive upper bounds of a word's low and high limb. A word with one limb has a high bound of 1.
-type LimbBounds = [u64; 2];
+/// The integers that the words of a term or factor may stand for.
+#[derive(Clone, Copy)]
+enum WordFormat {
+    Unsigned {
+        end: u64,
+    },
+    /// The `f64` `n * 2^-51`.
+    Float {
+        start: i64,
+        end: i64,
+    },
+}
+
+impl WordFormat {
+    fn get_range(self) -> Range<i64> {
+        match self {
+            Self::Unsigned { end } => 0..end as i64,
+            Self::Float { start, end } => start..end,
+        }
+    }
+
+    fn encode_word(self, integer: i64) -> u64 {
+        match self {
+            Self::Unsigned { .. } => integer as u64,
+            Self::Float { .. } => (integer as f64 / (1_u64 << 51) as f64).to_bits(),
+        }
+    }
+
+    /// Asserts that `word` has this format.
+    fn decode_word(self, word: u64) -> i64 {
+        let integer = match self {
+            Self::Unsigned { .. } => word as i64,
+            Self::Float { .. } => (f64::from_bits(word) * (1_u64 << 51) as f64) as i64,
+        };
+        assert!(self.get_range().contains(&integer), "word {integer:x} is outside {:x?}", self.get_range());
+        assert_eq!(self.encode_word(integer), word, "the word is not an integer");
+        integer
+    }
+}
+
 type LaneWords = [[u64; 5]; MAX_LANE_COUNT];
 
 fn join_words(words: [u64; 5]) -> U512 {
     words.iter().rfold(U512::ZERO, |value, word| value.shl_vartime(51).wrapping_add(&U512::from_u64(*word)))
 }
 
-/// Half of the samples have every limb near its bound, where a column of a product is largest.
-fn sample_words(bounds: LimbBounds) -> impl Strategy<Value = LaneWords> {
-    let sample_any = |bound: u64| prop_oneof![Just(0), Just(bound - 1), 0..bound];
-    let sample_large = |bound: u64| bound.saturating_sub(2)..bound;
-    let join_limbs = |(low, high): (u64, u64)| low | high << 32;
-    prop::array::uniform(prop_oneof![
-        prop::array::uniform((sample_any(bounds[0]), sample_any(bounds[1])).prop_map(join_limbs)),
-        prop::array::uniform((sample_large(bounds[0]), sample_large(bounds[1])).prop_map(join_limbs)),
-    ])
+/// A column of a product is largest if every word is near a bound. Words near multiples of 2^25 give products that are
+/// halfway between two multiples of 2^51, whose low halves are largest.
+fn sample_words(format: WordFormat) -> impl Strategy<Value = LaneWords> {
+    let Range { start, end } = format.get_range();
+    let any_word = prop_oneof![Just(0), Just(start), Just(end - 1), start..end];
+    let extreme_word = prop_oneof![start..start + 2, end - 2..end];
+    let round_word = (start >> 25..end >> 25, 0..2_i64).prop_map(|(high, low)| high << 25 | (low & high >> 1));
+    let lane = prop_oneof![
+        prop::array::uniform(any_word),
+        prop::array::uniform(extreme_word),
+        prop::array::uniform(end - 2..end),
+        prop::array::uniform(start..start + 2),
+        prop::array::uniform(round_word),
+    ];
+    prop::array::uniform(lane.prop_map(move |words: [i64; 5]| words.map(|word| format.encode_word(word))))
 }
 
 fn load_words<B: Backend>(backend: B, lanes: &LaneWords) -> Words<B> {
     std::array::from_fn(|index| backend.load_lanes(&lanes.map(|words| words[index])))
 }
 
-/// Asserts that `words` is within `bounds`, and returns each lane's value modulo p.
-fn read_values<B: Backend>(backend: B, words: Words<B>, bounds: LimbBounds) -> Vec<U512> {
+/// Asserts that `words` has `format`, and returns each lane's value modulo p.
+fn read_values<B: Backend>(backend: B, words: Words<B>, format: WordFormat) -> Vec<U512> {
     let read_lane = |lane: usize| {
-        let words = words.map(|vector| backend.store_lanes(vector)[lane]);
-        for word in words {
-            let limbs = if bounds[1] == 1 { [word, 0] } else { [word & 0xffff_ffff, word >> 32] };
-            assert!(limbs[0] < bounds[0] && limbs[1] < bounds[1], "limbs {limbs:x?} exceed bounds {bounds:x?}");
-        }
-        join_words(words.map(B::decode_word)).rem_vartime(&MODULUS)
+        let read_word = |index: usize| format.decode_word(backend.store_lanes(words[index])[lane]);
+        // Adding p makes every word positive.
+        join_words(std::array::from_fn(|index| MODULUS_WORDS[index].strict_add_signed(read_word(index))))
+            .rem_vartime(&MODULUS)
     };
     (0..B::LANE_COUNT).map(read_lane).collect()
 }
 
-fn check_backend<B: Backend>(backend: B, term_bounds: LimbBounds, factor_bounds: LimbBounds) {
-    let read_term = |term: Term<B>| read_values(backend, term.1, term_bounds);
-    let read_factor = |factor: Factor<B>| read_values(backend, factor.1, factor_bounds);
+fn check_backend<B: Backend>(backend: B, term_format: WordFormat, factor_format: WordFormat) {
+    let read_term = |term: Term<B>| read_values(backend, term.1, term_format);
+    let read_factor = |factor: Factor<B>| read_values(backend, factor.1, factor_format);
     let combine_lanes = |left: &[U512], right: &[U512], operation: fn(&U512, &U512, &NonZero<U512>) -> U512| {
         Vec::from_iter(left.iter().zip(right).map(|(left, right)| operation(left, right, &MODULUS)))
     };
-    proptest!(|(left in sample_words(term_bounds), right in sample_words(term_bounds))| {
+    proptest!(|(left in sample_words(term_format), right in sample_words(term_format))| {
         let [left, right] = [left, right].map(|lanes| Term(backend, load_words(backend, &lanes)));
         let [left_values, right_values] = [left, right].map(read_term);
         prop_assert_eq!(read_factor(left + right), combine_lanes(&left_values, &right_values, U512::add_mod));
         prop_assert_eq!(read_factor(left - right), combine_lanes(&left_values, &right_values, U512::sub_mod));
         prop_assert_eq!(&read_factor(left.to_factor()), &left_values);
         for (lane, value) in left_values.iter().enumerate() {
-            prop_assert_eq!(read_values(Portable, left.split_lanes()[lane].1, PORTABLE_TERM_BOUNDS), [*value]);
+            prop_assert_eq!(read_values(Portable, left.split_lanes()[lane].1, PORTABLE_TERM_FORMAT), [*value]);
             prop_assert_eq!(left.find_lanes(|integer| join_words(integer) == *value) >> lane & 1, 1);
         }
     });
-    proptest!(|(left in sample_words(factor_bounds), right in sample_words(factor_bounds))| {
+    proptest!(|(left in sample_words(factor_format), right in sample_words(factor_format))| {
         let [left, right] = [left, right].map(|lanes| Factor(backend, load_words(backend, &lanes)));
         let [left_values, right_values] = [left, right].map(read_factor);
         prop_assert_eq!(read_term(left * right), combine_lanes(&left_values, &right_values, U512::mul_mod_vartime));
@@ -72,18 +117,20 @@ fn check_backend<B: Backend>(backend: B, term_bounds: LimbBounds, factor_bounds:
     });
 }
 
-const PORTABLE_TERM_BOUNDS: LimbBounds = [(1 << 51) + (1 << 18), 1];
+const PORTABLE_TERM_FORMAT: WordFormat = WordFormat::Unsigned { end: (1 << 51) + (1 << 18) };
 
 #[test]
 fn arithmetic_is_exact_and_within_bounds_on_every_supported_backend() {
-    check_backend(Portable, PORTABLE_TERM_BOUNDS, [1 << 53, 1]);
+    check_backend(Portable, PORTABLE_TERM_FORMAT, WordFormat::Unsigned { end: 1 << 53 });
     #[cfg(target_arch = "x86_64")]
     {
         if let Some(backend) = Avx2::detect_support() {
-            check_backend(backend, [1 << 26, (1 << 25) + (1 << 18)], [3 << 26, (3 << 25) + (1 << 18)]);
+            let factor_format = WordFormat::Float { start: -1 << 50, end: (1 << 50) + (1 << 15) };
+            check_backend(backend, WordFormat::Unsigned { end: 1 << 58 }, factor_format);
         }
         if let Some(backend) = Ifma::detect_support() {
-            check_backend(backend, [(1 << 61) - (1 << 15), 1], [1 << 52, 1]);
+            let term_format = WordFormat::Unsigned { end: (1 << 61) - (1 << 15) };
+            check_backend(backend, term_format, WordFormat::Unsigned { end: 1 << 52 });
         }
     }
 }
@@ -92,7 +139,7 @@ fn arithmetic_is_exact_and_within_bounds_on_every_supported_backend() {
 fn reduction_is_canonical_around_multiples_of_the_modulus() {
     for multiple in [1, 2, 3, 1 << 10, (1 << 13) - 1] {
         for offset in -40..=40 {
-            let mut words = crate::backend::MODULUS_WORDS.map(|word| word * multiple);
+            let mut words = MODULUS_WORDS.map(|word| word * multiple);
             words[0] = words[0].strict_add_signed(offset);
             let reduced = reduce_words(&words);
             assert!(reduced.iter().all(|word| *word <= WORD_MASK), "{multiple} p + {offset}");
