@@ -53,7 +53,7 @@ impl<F: Field> Accumulator<F> {
     #[inline(always)]
     fn complete_operation(&mut self, efgh: &F) {
         let (efgh, [e, f, g, h]) = (efgh.reduce(), [0, 1, 2, 3]);
-        self.0.set_product(&efgh.permute_lanes([e, g, f, e]), &efgh.permute_lanes([f, h, g, h]));
+        self.0 = efgh.permute_lanes([e, g, f, e]).multiply(&efgh.permute_lanes([f, h, g, h]));
     }
 
     /// z is never zero for a point. It is checked so that a bug that zeroes all coordinates rejects the batch.

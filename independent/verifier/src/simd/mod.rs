@@ -35,20 +35,20 @@ mod tests;
 mod vector;
 mod windows;
 
-use field::{Radix25, Radix51};
+use field::{FloatingRadix51, Radix51};
 use vector::{Avx2, Avx512};
 
 use crate::Backend;
 
 /// Returns the vector backends that this processor supports, fastest first.
 pub(crate) fn detect_backends() -> impl Iterator<Item = Backend> {
-    let has_avx2 = is_x86_feature_detected!("avx2");
+    let has_avx2 = is_x86_feature_detected!("avx2") && is_x86_feature_detected!("fma");
     let has_avx512 = has_avx2 && is_x86_feature_detected!("avx512f");
     let has_ifma = has_avx512 && is_x86_feature_detected!("avx512ifma");
     [
         has_ifma.then_some(Backend { name: "ifma", verify: equation::verify_batch::<Radix51> }),
-        has_avx512.then_some(Backend { name: "avx512", verify: equation::verify_batch::<Radix25<Avx512>> }),
-        has_avx2.then_some(Backend { name: "avx2", verify: equation::verify_batch::<Radix25<Avx2>> }),
+        has_avx512.then_some(Backend { name: "avx512", verify: equation::verify_batch::<FloatingRadix51<Avx512>> }),
+        has_avx2.then_some(Backend { name: "avx2", verify: equation::verify_batch::<FloatingRadix51<Avx2>> }),
     ]
     .into_iter()
     .flatten()

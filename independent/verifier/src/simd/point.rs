@@ -72,10 +72,10 @@ impl<F: Field> Points<F> {
         let h = b.add(a).prepare_operand(); // Magnitude 2.
         let f = d.subtract(c).reduce(); // Magnitude 1.
         let g = d.add(c).prepare_operand(); // Magnitude 3.
-        self.x.set_product(&e, &f);
-        self.y.set_product(&g, &h);
-        self.t.set_product(&e, &h);
-        self.z.set_product(&g, &f);
+        self.x = e.multiply(&f);
+        self.y = g.multiply(&h);
+        self.t = e.multiply(&h);
+        self.z = g.multiply(&f);
     }
 
     #[inline(always)]

@@ -15,7 +15,8 @@ use crate::tests::{is_backend_supported, list_edge_encodings};
 
 macro_rules! run_on_each_field {
     ($function:ident) => {
-        let functions: [fn(); 3] = [$function::<Radix25<Avx2>>, $function::<Radix25<Avx512>>, $function::<Radix51>];
+        let functions: [fn(); 3] =
+            [$function::<FloatingRadix51<Avx2>>, $function::<FloatingRadix51<Avx512>>, $function::<Radix51>];
         for (name, function) in ["avx2", "avx512", "ifma"].into_iter().zip(functions) {
             if is_backend_supported(name) {
                 function();

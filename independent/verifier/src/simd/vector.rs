@@ -30,8 +30,20 @@ pub(super) trait Vector: Copy {
     fn or(self, other: Self) -> Self;
     /// Multiplies the low 32 bits of each lane.
     fn multiply_u32(self, other: Self) -> Self;
+    /// This and the next two methods treat each lane as an `f64`.
+    fn add_floats(self, other: Self) -> Self;
+    fn subtract_floats(self, other: Self) -> Self;
+    /// Returns `self * factor + addend`, rounded once and to nearest.
+    fn multiply_add_floats(self, factor: Self, addend: Self) -> Self;
     fn shift_lanes_left(self, counts: Self) -> Self;
     fn shift_lanes_right(self, counts: Self) -> Self;
+
+    /// Returns `*self`, but keeps the optimizer from holding it in a register between two calls.
+    #[inline(always)]
+    fn reload_value(&self) -> Self {
+        // SAFETY: a reference is valid for reads.
+        unsafe { std::ptr::from_ref(self).read_volatile() }
+    }
 
     #[inline(always)]
     fn shift_left(self, count: usize) -> Self {
@@ -93,7 +105,7 @@ macro_rules! implement_common_methods {
             #[target_feature(enable = $feature)]
             fn pass_through(mut vector: $type) -> $type {
                 // SAFETY: the template contains no instruction.
-                unsafe { asm!("/* {0} */", inout($register) vector, options(nomem, nostack, preserves_flags)) };
+                unsafe { asm!("/* {0} */", inout($register) vector, options(pure, nomem, nostack, preserves_flags)) };
                 vector
             }
             // SAFETY: the feature was detected.
@@ -108,6 +120,17 @@ macro_rules! implement_common_methods {
     };
 }
 
+/// Implements methods that apply a floating-point intrinsic to the bits of the lanes.
+macro_rules! implement_float_methods {
+    ($to_floats:ident, $to_bits:ident, $($method:ident($($argument:ident),*) = $intrinsic:ident),*) => {
+        $(#[inline(always)]
+        fn $method(self, $($argument: Self),*) -> Self {
+            // SAFETY: the feature was detected.
+            Self(unsafe { $to_bits($intrinsic($to_floats(self.0), $($to_floats($argument.0)),*)) })
+        })*
+    };
+}
+
 #[derive(Clone, Copy)]
 pub(super) struct Avx2(__m256i);
 
@@ -115,9 +138,14 @@ impl Vector for Avx2 {
     const LANE_COUNT: usize = 4;
 
     implement_common_methods! {
-        "avx2", __m256i, ymm_reg, _mm256_set1_epi64x,
+        "avx2,fma", __m256i, ymm_reg, _mm256_set1_epi64x,
         add = _mm256_add_epi64, subtract = _mm256_sub_epi64, and = _mm256_and_si256, or = _mm256_or_si256,
         multiply_u32 = _mm256_mul_epu32, shift_lanes_left = _mm256_sllv_epi64, shift_lanes_right = _mm256_srlv_epi64
+    }
+
+    implement_float_methods! {
+        _mm256_castsi256_pd, _mm256_castpd_si256, add_floats(other) = _mm256_add_pd,
+        subtract_floats(other) = _mm256_sub_pd, multiply_add_floats(factor, addend) = _mm256_fmadd_pd
     }
 
     #[inline(always)]
@@ -158,6 +186,11 @@ impl Vector for Avx512 {
         "avx512f", __m512i, zmm_reg, _mm512_set1_epi64,
         add = _mm512_add_epi64, subtract = _mm512_sub_epi64, and = _mm512_and_si512, or = _mm512_or_si512,
         multiply_u32 = _mm512_mul_epu32, shift_lanes_left = _mm512_sllv_epi64, shift_lanes_right = _mm512_srlv_epi64
+    }
+
+    implement_float_methods! {
+        _mm512_castsi512_pd, _mm512_castpd_si512, add_floats(other) = _mm512_add_pd,
+        subtract_floats(other) = _mm512_sub_pd, multiply_add_floats(factor, addend) = _mm512_fmadd_pd
     }
 
     #[inline(always)]

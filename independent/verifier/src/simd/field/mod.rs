@@ -1,39 +1,34 @@
 //! Arithmetic modulo p = 2^255 - 19, on one element per vector lane.
 //!
-//! An element has *magnitude* m if each limb is at most m * 1.01 * 2^width. Loading, `multiply`, `square` and `reduce`
-//! return magnitude 1. Test builds assert the limb bounds in every operation.
+//! An element has five limbs in radix 2^51. It has *magnitude* m if each is at most m * 1.01 * 2^(51 + `EXCESS_BITS`).
+//! Loading, `multiply`, `square` and `reduce` return magnitude 1. Test builds assert the limb bounds in every operation.
 
-mod radix25;
+mod floating;
 mod radix51;
 #[cfg(test)]
 mod tests;
 
-pub(super) use radix25::Radix25;
+pub(super) use floating::FloatingRadix51;
 pub(super) use radix51::Radix51;
 
 use super::vector::{LANE_COUNT_MAX, Vector, Words};
 
+const LIMB_BITS: usize = 51;
+
 pub(super) const ZERO: Words = [0; 4];
 pub(super) const ONE: Words = [1, 0, 0, 0];
 
-/// Repeats `$body` for each limb index of `Self`.
+/// Repeats `$body` for each limb index.
 macro_rules! for_each_limb {
     ($index:ident, $body:block) => {
-        unroll!($index in [0, 1, 2, 3, 4, 5, 6, 7, 8, 9] { if $index < Self::LIMB_COUNT $body })
-    };
-}
-
-macro_rules! compute_product {
-    ($body:expr) => {
-        if Self::INLINES_PRODUCTS { $body } else { with_features!(Self, $body) }
+        unroll!($index in [0, 1, 2, 3, 4] $body)
     };
 }
 
 pub(super) trait Field: Copy {
     type Vector: Vector;
-    const LIMB_COUNT: usize;
-    /// Whether a point addition with inlined multiplications fits the processor's cache of decoded instructions.
-    const INLINES_PRODUCTS: bool;
+    /// By how many bits the limbs of a product may exceed the radix.
+    const EXCESS_BITS: usize;
     const LANE_COUNT: usize = Self::Vector::LANE_COUNT;
 
     /// See [`Vector::call_with_features`].
@@ -42,22 +37,11 @@ pub(super) trait Field: Copy {
     fn as_limbs(&self) -> &[Self::Vector];
     fn as_limbs_mut(&mut self) -> &mut [Self::Vector];
     /// Requires magnitudes of at most 8 for `self` and 2 for `other`, and operands that passed `prepare_operand`.
-    fn multiply_inline(&self, other: &Self) -> Self;
-    /// Squares in place. Requires magnitude 1.
-    fn square_inline(&mut self);
+    fn multiply(&self, other: &Self) -> Self;
+    /// Requires magnitude 1.
+    fn square_in_place(&mut self);
     /// Must be applied to a sum or difference before `multiply`. It never increases the magnitude.
     fn prepare_operand(self) -> Self;
-
-    #[inline(always)]
-    fn multiply(&self, other: &Self) -> Self {
-        compute_product!(self.multiply_inline(other))
-    }
-
-    /// Unlike an assignment of the result of `multiply`, this needs no copy.
-    #[inline(always)]
-    fn set_product(&mut self, left: &Self, right: &Self) {
-        compute_product!(*self = left.multiply_inline(right));
-    }
 
     #[inline(always)]
     fn square(&self) -> Self {
@@ -66,20 +50,10 @@ pub(super) trait Field: Copy {
         square
     }
 
+    /// Returns limb `index` of p.
     #[inline(always)]
-    fn square_in_place(&mut self) {
-        compute_product!(self.square_inline());
-    }
-
-    /// Returns the exponent of the weight of limb `index`.
-    #[inline(always)]
-    fn get_offset(index: usize) -> usize {
-        (255 * index).div_ceil(Self::LIMB_COUNT)
-    }
-
-    #[inline(always)]
-    fn get_width(index: usize) -> usize {
-        Self::get_offset(index + 1) - Self::get_offset(index)
+    fn get_modulus_limb(index: usize) -> u64 {
+        (1 << LIMB_BITS) - if index == 0 { 19 } else { 1 }
     }
 
     /// The magnitudes add up.
@@ -92,28 +66,27 @@ pub(super) trait Field: Copy {
         sum
     }
 
-    /// Computes `self + 2p - other`. Requires magnitude 1 for `other`, and adds 2 to the magnitude of `self`.
+    /// Computes `self - other` plus a multiple of p. Requires magnitude 1 for `other`, and adds 2 to that of `self`.
     #[inline(always)]
     fn subtract(&self, other: &Self) -> Self {
         other.check_magnitude(1);
         let mut difference = Self::create_zero();
         for_each_limb!(index, {
-            let bias = Self::Vector::broadcast((2 << Self::get_width(index)) - if index == 0 { 38 } else { 2 });
+            let bias = Self::Vector::broadcast(Self::get_modulus_limb(index) << (Self::EXCESS_BITS + 1));
             difference.as_limbs_mut()[index] = self.as_limbs()[index].add(bias).subtract(other.as_limbs()[index]);
         });
         difference
     }
 
-    /// Moves every limb's carry to the next limb at once. Requires a magnitude of at most 1,024.
+    /// Moves every limb's carry to the next limb at once. Accepts any limbs.
     #[inline(always)]
     fn reduce(&self) -> Self {
-        self.check_magnitude(1024);
         let mut reduced = Self::create_zero();
         for_each_limb!(index, {
-            let previous = (index + Self::LIMB_COUNT - 1) % Self::LIMB_COUNT;
-            let carry = self.as_limbs()[previous].shift_right(Self::get_width(previous));
+            let previous = (index + 4) % 5;
+            let carry = self.as_limbs()[previous].shift_right(LIMB_BITS);
             let carry = if index == 0 { carry.multiply_u32(Self::Vector::broadcast(19)) } else { carry };
-            reduced.as_limbs_mut()[index] = self.as_limbs()[index].keep_low_bits(Self::get_width(index)).add(carry);
+            reduced.as_limbs_mut()[index] = self.as_limbs()[index].keep_low_bits(LIMB_BITS).add(carry);
         });
         reduced
     }
@@ -124,12 +97,12 @@ pub(super) trait Field: Copy {
         let words = Self::Vector::load_transposed(get_row);
         let mut element = Self::create_zero();
         for_each_limb!(index, {
-            let (word, shift) = (Self::get_offset(index) / 64, Self::get_offset(index) % 64);
+            let (word, shift) = (LIMB_BITS * index / 64, LIMB_BITS * index % 64);
             let mut limb = words[word].shift_right(shift);
-            if shift + Self::get_width(index) > 64 {
+            if shift + LIMB_BITS > 64 {
                 limb = limb.or(words[word + 1].shift_left(64 - shift));
             }
-            element.as_limbs_mut()[index] = limb.keep_low_bits(Self::get_width(index));
+            element.as_limbs_mut()[index] = limb.keep_low_bits(LIMB_BITS);
         });
         element
     }
@@ -147,17 +120,17 @@ pub(super) trait Field: Copy {
             let reduced = self.reduce();
             let mut carry = Self::Vector::broadcast(19);
             for_each_limb!(index, {
-                carry = reduced.as_limbs()[index].add(carry).shift_right(Self::get_width(index));
+                carry = reduced.as_limbs()[index].add(carry).shift_right(LIMB_BITS);
             });
             let mut sum = carry.multiply_by_19();
             let mut words = [Self::Vector::broadcast(0); 4];
             for_each_limb!(index, {
-                let (word, shift) = (Self::get_offset(index) / 64, Self::get_offset(index) % 64);
-                let carry = if index == 0 { sum } else { sum.shift_right(Self::get_width(index - 1)) };
+                let (word, shift) = (LIMB_BITS * index / 64, LIMB_BITS * index % 64);
+                let carry = if index == 0 { sum } else { sum.shift_right(LIMB_BITS) };
                 sum = reduced.as_limbs()[index].add(carry);
-                let limb = sum.keep_low_bits(Self::get_width(index));
+                let limb = sum.keep_low_bits(LIMB_BITS);
                 words[word] = words[word].or(limb.shift_left(shift));
-                if shift + Self::get_width(index) > 64 {
+                if shift + LIMB_BITS > 64 {
                     words[word + 1] = limb.shift_right(64 - shift);
                 }
             });
@@ -186,23 +159,23 @@ pub(super) trait Field: Copy {
         });
     }
 
-    /// Returns the largest value of limb `index` at `magnitude`.
-    fn get_limb_max(index: usize, magnitude: u64) -> u64 {
-        magnitude * ((101 << Self::get_width(index)) / 100)
+    /// Returns the largest value of a limb at `magnitude`.
+    fn get_limb_max(magnitude: u64) -> u64 {
+        magnitude * (((101 << LIMB_BITS) / 100) << Self::EXCESS_BITS)
     }
 
     #[inline(always)]
     fn check_magnitude(&self, magnitude: u64) {
         if cfg!(test) {
-            assert_limbs(self.as_limbs(), |index| Self::get_limb_max(index, magnitude));
+            assert_limbs(self.as_limbs(), Self::get_limb_max(magnitude));
         }
     }
 }
 
 #[inline(never)]
-fn assert_limbs<V: Vector>(limbs: &[V], get_limb_max: impl Fn(usize) -> u64) {
+fn assert_limbs<V: Vector>(limbs: &[V], limb_max: u64) {
     for (index, limb) in limbs.iter().enumerate() {
-        let (lanes, limb_max) = (limb.as_lanes(), get_limb_max(index));
+        let lanes = limb.as_lanes();
         assert!(lanes.iter().all(|&lane| lane <= limb_max), "limb {index} exceeds {limb_max}: {lanes:?}");
     }
 }

@@ -20,8 +20,7 @@ impl Radix51 {
 
 impl Field for Radix51 {
     type Vector = Avx512;
-    const LIMB_COUNT: usize = 5;
-    const INLINES_PRODUCTS: bool = true;
+    const EXCESS_BITS: usize = 0;
 
     #[inline(always)]
     fn call_with_features<R>(function: impl FnOnce() -> R) -> R {
@@ -44,7 +43,7 @@ impl Field for Radix51 {
     }
 
     #[inline(always)]
-    fn multiply_inline(&self, other: &Self) -> Self {
+    fn multiply(&self, other: &Self) -> Self {
         self.check_magnitude(1);
         other.check_magnitude(1);
         // A high half has the weight 2^52, twice that of the next column.
@@ -60,7 +59,7 @@ impl Field for Radix51 {
     }
 
     #[inline(always)]
-    fn square_inline(&mut self) {
+    fn square_in_place(&mut self) {
         self.check_magnitude(1);
         // The halves are added in the order of their factors, 4, 2 and 1, with a doubling in between.
         let limbs = &self.0;
