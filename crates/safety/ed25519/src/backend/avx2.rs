@@ -138,7 +138,7 @@ impl Columns {
 #[target_feature(enable = "avx2,fma")]
 fn multiply_words(&left: &Words, right: &Words) -> Words {
     let mut columns = Columns::new();
-    unroll_loop!(column in [4, 0, 5, 1, 6, 2, 7, 3, 8] {
+    unroll_loop!(column in [0, 1, 2, 3, 4, 5, 6, 7, 8] {
         unroll_loop!(pair in [0, 1, 2] {
             let (i, last) = (column.saturating_sub(4) + 2 * pair, column.min(4));
             if i < last {
