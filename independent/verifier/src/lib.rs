@@ -8,8 +8,9 @@ mod simd;
 #[cfg(test)]
 mod tests;
 
-/// Longer batches are split, which bounds the working memory of a call at about 4 MB.
-const BATCH_SIZE_MAX: usize = 4096;
+/// Longer batches are split, which bounds the working memory of a call at about 6 MB. A full group of the node is
+/// somewhat over 4,096 signatures, and halving it would cost 7% (journal/signatures.md).
+const BATCH_SIZE_MAX: usize = 8192;
 
 /// The inputs of one verification. `message` is the complete signed byte string.
 #[derive(Clone, Copy, Debug)]
