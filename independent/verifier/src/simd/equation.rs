@@ -3,12 +3,12 @@
 use std::collections::HashMap;
 
 use rand::RngExt;
-use sha2::{Digest, Sha512};
 
 use super::decompress::decompress_points;
 use super::field::Field;
 use super::multiscalar::is_sum_small_order;
 use super::scalar::{add_product, is_canonical, negate_if, reduce_wide};
+use super::sha512::hash_batch;
 use super::vector::Words;
 use super::windows::Layout;
 use crate::SignedMessage;
@@ -29,14 +29,13 @@ pub(super) fn verify_batch<F: Field>(batch: &[SignedMessage<'_>]) -> bool {
     // Each product is below 2^381, so the sums are reduced only once.
     let mut long_scalars = vec![[0; 8]; long_count];
     let mut scalars = vec![[0; _]; encodings.len()];
-    for ((signed, key_index), biased_z) in batch.iter().zip(key_indices).zip(&mut scalars[long_count..]) {
-        let (r, s) = signed.signature.split_at(32);
-        let s = parse_words(s);
+    let inputs = batch.iter().zip(hash_batch::<F::Vector>(batch)).zip(key_indices);
+    for (((signed, digest), key_index), biased_z) in inputs.zip(&mut scalars[long_count..]) {
+        let s = parse_words(&signed.signature[32..]);
         if !is_canonical(&s) {
             return false;
         }
-        let digest = Sha512::new().chain_update(r).chain_update(signed.key).chain_update(signed.message).finalize();
-        let k = reduce_wide(&parse_words(&digest));
+        let k = reduce_wide(&digest);
         let (absolute_z, is_z_negative);
         (*biased_z, absolute_z, is_z_negative) = layout.decode_short_scalar(rng.random());
         add_product(&mut long_scalars[0], &negate_if(s, !is_z_negative), absolute_z);

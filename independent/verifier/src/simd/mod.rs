@@ -30,6 +30,7 @@ mod horner;
 mod multiscalar;
 mod point;
 mod scalar;
+mod sha512;
 #[cfg(test)]
 mod tests;
 mod vector;

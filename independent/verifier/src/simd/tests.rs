@@ -4,13 +4,16 @@ use curve25519_dalek::edwards::CompressedEdwardsY;
 use curve25519_dalek::traits::VartimeMultiscalarMul;
 use curve25519_dalek::{EdwardsPoint, Scalar};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
+use sha2::{Digest, Sha512};
 
 use super::decompress::decompress_points;
 use super::equation::parse_words;
 use super::field::Field;
 use super::multiscalar::is_sum_small_order;
+use super::sha512::hash_batch;
 use super::windows::Layout;
 use super::*;
+use crate::SignedMessage;
 use crate::tests::{is_backend_supported, list_edge_encodings};
 
 macro_rules! run_on_each_field {
@@ -23,6 +26,26 @@ macro_rules! run_on_each_field {
             }
         }
     };
+}
+
+fn check_digests<F: Field>() {
+    let mut rng = StdRng::seed_from_u64(8);
+    // The lengths cross each boundary of the padding, first with similar lengths in a vector and then with mixed ones.
+    let lengths = (0..400).chain((0..403).map(|index| index * 157 % 400));
+    let inputs: Vec<([u8; 32], [u8; 64], Vec<u8>)> =
+        lengths.map(|length| (rng.random(), rng.random(), (0..length).map(|_| rng.random()).collect())).collect();
+    let batch: Vec<_> =
+        inputs.iter().map(|(key, signature, message)| SignedMessage { key, message, signature }).collect();
+    let digests = hash_batch::<F::Vector>(&batch);
+    for (index, (key, signature, message)) in inputs.iter().enumerate() {
+        let expected = Sha512::digest([&signature[..32], key, message].concat());
+        assert_eq!(digests[index], parse_words(&expected), "message {index} of {} bytes", message.len());
+    }
+}
+
+#[test]
+fn digests_match_sha2_at_every_length() {
+    run_on_each_field!(check_digests);
 }
 
 fn check_decompression<F: Field>() {

@@ -28,6 +28,7 @@ pub(super) trait Vector: Copy {
     fn subtract(self, other: Self) -> Self;
     fn and(self, other: Self) -> Self;
     fn or(self, other: Self) -> Self;
+    fn xor(self, other: Self) -> Self;
     /// Multiplies the low 32 bits of each lane.
     fn multiply_u32(self, other: Self) -> Self;
     /// This and the next two methods treat each lane as an `f64`.
@@ -53,6 +54,12 @@ pub(super) trait Vector: Copy {
     #[inline(always)]
     fn shift_right(self, count: usize) -> Self {
         self.shift_lanes_right(Self::broadcast(count as u64))
+    }
+
+    /// Requires a `count` of 1 to 63.
+    #[inline(always)]
+    fn rotate_right(self, count: usize) -> Self {
+        self.shift_right(count).or(self.shift_left(64 - count))
     }
 
     #[inline(always)]
@@ -140,7 +147,8 @@ impl Vector for Avx2 {
     implement_common_methods! {
         "avx2,fma", __m256i, ymm_reg, _mm256_set1_epi64x,
         add = _mm256_add_epi64, subtract = _mm256_sub_epi64, and = _mm256_and_si256, or = _mm256_or_si256,
-        multiply_u32 = _mm256_mul_epu32, shift_lanes_left = _mm256_sllv_epi64, shift_lanes_right = _mm256_srlv_epi64
+        xor = _mm256_xor_si256, multiply_u32 = _mm256_mul_epu32,
+        shift_lanes_left = _mm256_sllv_epi64, shift_lanes_right = _mm256_srlv_epi64
     }
 
     implement_float_methods! {
@@ -185,7 +193,8 @@ impl Vector for Avx512 {
     implement_common_methods! {
         "avx512f", __m512i, zmm_reg, _mm512_set1_epi64,
         add = _mm512_add_epi64, subtract = _mm512_sub_epi64, and = _mm512_and_si512, or = _mm512_or_si512,
-        multiply_u32 = _mm512_mul_epu32, shift_lanes_left = _mm512_sllv_epi64, shift_lanes_right = _mm512_srlv_epi64
+        xor = _mm512_xor_si512, multiply_u32 = _mm512_mul_epu32,
+        shift_lanes_left = _mm512_sllv_epi64, shift_lanes_right = _mm512_srlv_epi64
     }
 
     implement_float_methods! {
