@@ -75,3 +75,7 @@ per lane is the largest remaining gain, and has not been tried.
 The tests run every backend that the processor supports, so a machine without AVX-512 does not test those two backends.
 They failed for each of five injected bugs: a cofactor of 4, a constant coefficient, no range check of `s`, no
 curve check, and a missing carry.
+
+## Later changes
+
+The `avx2` and `avx512` backends now multiply five limbs with FMA, and every vector backend hashes one message per lane. [signatures.md](signatures.md#floating-point-products-and-what-16-validators-repeat) has the figures.

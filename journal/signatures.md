@@ -115,3 +115,90 @@ Smaller changes, most of them after 9c52b25f:
   final check of y, which cannot change a verdict after the multiplication by 8.
 
 The code is model-written and has had no external audit. Every validator runs it by default, so a defect that accepts a forgery would be shared.
+
+## Floating-point products, and what 16 validators repeat
+
+Without IFMA, c2c08686 stayed under 90,000 transfers/s on 16 four-core machines. Verification took 24 µs per transfer, and 16% of it was repeated. The goal was 140,000/s.
+**That goal was not measured:** the machines of this day all had IFMA.
+
+### Where the time went (measured)
+
+Sixteen AMD EPYC machines with IFMA, Zipf keys, one run each. The median machine over 16 s:
+
+| | c2c08686, 60,000/s | 794929cc, 60,000/s | 794929cc, 100,000/s |
+|---|---|---|---|
+| Verification: share of the machine; µs per transfer | 24%; 16.3 | 9%; 6.2 | 11%; 4.5 |
+| All other work, with the network tunnels | 38% | 34% | 44% |
+| Signatures that enter the pool, per finalized transfer | 1.06 | 1.04 | 1.03 |
+
+The last row counts a signature once even if both verifiers check it. Intake and forwards pass both (SV3), which adds 0.06 and 0.03 (calculated), so a node runs about 1.12 verifications per transfer.
+From 8,000/s per entry node nothing is forwarded, and 1.06 remain. On 320 machines at 60,000/s, the row was 1.13; the cause was not isolated.
+Sixteen validators that overloaded three cores reached 1.74, with nine resends for ten transfers. So repetition is a result of overload, and the cost of one signature came first.
+
+### The roofline moved
+
+The earlier roofline assumed AVX2's 32-bit multiplier. `fma(a, b, offset)` and a second FMA give the exact halves of a 102-bit product, so five limbs replace ten (Emmart, Zheng and Weems, 2018).
+
+| Instructions for four lanes, counted in the binary | First: before | After | Second: before | After |
+|---|---|---|---|---|
+| Multiplication | 303 | 183, and 26 to carry an operand | 285 | 196, and 26 to carry an operand |
+| Squaring with its carry | 212 | 154 | 233 | 164 |
+
+With distinct keys, a signature in a full group needs 506 squarings and 374 multiplications. That is now 39,000 instructions instead of 55,000. At three per cycle and 2.8 GHz the limit is 4.7 µs, and the best run took 5.7.
+
+### Result (measured)
+
+A 2.8 GHz Xeon (Ice Lake) with AVX2 selected, at a load average of 200 to 600. CPU µs per signature, as the minimum (and median) of 15 alternating runs in one process. A busy sibling hyperthread explains the medians, and the rows that are out of order.
+
+| Group size | 16 | 64 | 256 | 1,024 | 4,200 |
+|---|---|---|---|---|---|
+| First, Zipf: before | 14.4 (15.2) | 10.1 (13.6) | 10.5 (12.0) | 8.1 (9.2) | 5.6 (8.2) |
+| After | 11.8 (12.3) | 7.9 (10.7) | 8.1 (9.7) | 7.0 (7.8) | 4.4 (6.0) |
+| Second, Zipf: before | 15.7 (16.6) | 9.7 (11.1) | 11.0 (13.3) | 8.9 (10.5) | 6.0 (8.5) |
+| After | 11.9 (12.6) | 7.6 (9.8) | 8.6 (9.6) | 6.7 (7.7) | 4.5 (6.4) |
+| First, distinct: before | 17.6 (24.6) | 11.2 (18.8) | 12.3 (14.4) | 7.5 (8.2) | 7.3 (9.8) |
+| After | 13.4 (20.7) | 8.6 (15.0) | 10.2 (11.6) | 5.8 (6.4) | 5.7 (7.1) |
+| Second, distinct: before | 16.4 (26.3) | 10.7 (19.1) | 12.5 (16.1) | 7.1 (7.7) | 7.5 (10.0) |
+| After | 12.8 (19.4) | 8.5 (14.1) | 9.7 (11.7) | 6.1 (6.7) | 6.0 (7.4) |
+
+In groups of 4,200 with Zipf keys, the second verifier's median fell from 4.0 to 3.2 µs with IFMA, and from 6.0 to 4.4 with AVX-512 alone. The first stayed at 3.1 with IFMA.
+
+**No AMD processor was measured.** `llvm-mca` 14 simulates 0.54 to 0.78 times the cycles for a product on Zen 2, and 0.78 to 0.98 on Zen 3, without a multiplication's operand carries.
+
+Each change, as the median ratio of CPU times in full groups with Zipf keys:
+
+| Change | AVX2 | IFMA |
+|---|---|---|
+| First: FMA products, as the compiler scheduled them | 0.91 | |
+| First: the same, with one operand read from memory and the offsets held in registers | 0.77 | |
+| Second: FMA products | 0.79 | 1.00 |
+| Second: SHA-512 in lanes | 0.93 | 0.80 |
+| Second: a limit of 8,192 instead of 4,096. The pool's full groups exceed 4,096, so each was halved | 0.93 | |
+
+### Not adopted
+
+| Option | Result |
+|---|---|
+| Inlining all products of a point addition | 1.30 in the first verifier, 1.02 in the second |
+| Operands by reference, to remove copies | 0.99 |
+| Starting the next products' high halves before the current low halves | 0.98 in both, for harder code |
+| Prefetching the next buckets | 0.99 to 1.02, also with IFMA |
+| Groups of 16,000 | 0.89 against 4,096 or 5,333. They form only behind a backlog of over 100 ms, and a required batch would wait four times as long for a thread |
+| One buffer for the second verifier's messages | Not built. Building a message takes 0.06 µs |
+| Products without any integer operation | Only counted: a squaring has 100 arithmetic instructions instead of 117, but Intel runs them on two ports instead of three |
+| Remembering the signatures of intake | Not built. It would save the 3 to 4% above, nothing at 140,000/s on 16 validators, and be one path around both verifiers |
+
+The wrong guess was that arithmetic instructions alone decide: the first version had 35% fewer, and gained 9%, because copies and constants took their place.
+
+### What stands in the way
+
+Extrapolated from the 16 machines, 140,000/s needs about 54% of a machine outside verification. With AVX2 at twice the cost of IFMA, verification needs 28%, instead of 37% before.
+That leaves less than a fifth, and the hosts took a median of 6 to 12%. The machines without IFMA were slower than these, so the goal may still be missed there.
+The square roots take over a third of a verification. Only hints remove them (above), for 36% more bytes on every link.
+
+### Evidence of correctness
+
+- Both field tests compare with big integers at the bounds of the new formats. The first ran 100,000 cases of four lanes. The differential tests against zebra are unchanged.
+- They found seven of eight seeded defects in bounds, offsets and padding. The survivor halved the multiple of p in a subtraction, which stays correct because the carry adds 2^50.
+- One model wrote both FMA backends, and had read both verifiers. They share no code, but they share the method, which needs the default rounding mode.
+  The first sums two products in floating point and the second none, so their bounds differ.
