@@ -163,6 +163,9 @@ A 2.8 GHz Xeon (Ice Lake) with AVX2 selected, at a load average of 200 to 600. C
 
 In groups of 4,200 with Zipf keys, the second verifier's median fell from 4.0 to 3.2 µs with IFMA, and from 6.0 to 4.4 with AVX-512 alone. The first stayed at 3.1 with IFMA.
 
+In the node, with AVX-512 hidden from `cpuid`: four validators on three shared cores, 10,000/s for 6 s, three alternations. Verification took 18.1, 19.0 and 20.3 µs per transfer before, and 16.4, 18.0 and 16.4 after.
+At that rate a faster verifier makes the groups smaller (52 to 83 instead of 67 to 92), which takes back part of the gain. All runs passed their checks.
+
 **No AMD processor was measured.** `llvm-mca` 14 simulates 0.54 to 0.78 times the cycles for a product on Zen 2, and 0.78 to 0.98 on Zen 3, without a multiplication's operand carries.
 
 Each change, as the median ratio of CPU times in full groups with Zipf keys:
