@@ -25,4 +25,4 @@ time the three lookups of its admission.
 The earlier cost grew with the number of index runs, and this one does not. The whole request path and the commit were not compared.
 With 16 accounts and one key, an order takes 81.4 bytes in its batch, 22.9 in its block and 18.2 in the index.
 
-**Left.** Without combined filters, a lookup by reference alone probes one filter for each run of 65,536 heights on the disk. It is no longer on the path of a payment.
+**Left.** Without combined filters, a lookup by reference alone probes one filter for each run of 65,536 heights on the disk. Since [bug 3330](bugs/3330-retry-with-another-creation-time-pays-again.md), admission makes it for each order whose reference does not give its time.

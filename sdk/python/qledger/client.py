@@ -310,7 +310,7 @@ class Client:
             self._require_order_rules()
         except QledgerError as error:
             return [build_unknown(error)] * len(orders)
-        return self.submit_transactions(sign_group_orders(self.chain_id, keys, orders))
+        return self._submit_chunks(sign_group_orders(self.chain_id, keys, orders), keys)
 
     @limit_call
     def prepare_group(self, group: Group) -> list[Transaction]:
@@ -358,10 +358,13 @@ class Client:
     def submit_transactions(self, transactions: Sequence[Transaction]) -> list[Outcome]:
         """Return one outcome per transaction, in order. The order of execution is not specified."""
         self._check_chain_ids(transactions)
+        return self._submit_chunks(transactions, None)
+
+    def _submit_chunks(self, transactions: Sequence[Transaction], keys: Keys | None) -> list[Outcome]:
         components = self._components
 
         def submit_chunk(chunk: list[Transaction]) -> list[Outcome]:
-            return components.session.run_steps(components.payer.submit_transactions(chunk))
+            return components.session.run_steps(components.payer.submit_transactions(chunk, keys))
 
         return self._limit_batch(len(transactions), partial(self._map_chunks, submit_chunk, split_units(transactions)))
 

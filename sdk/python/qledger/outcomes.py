@@ -114,6 +114,13 @@ def defer_to_hold(cause: str) -> OutcomeUnknown:
     return build_unknown(reason)
 
 
+def describe_repeat(other: Receipt) -> OutcomeUnknown:
+    return build_unknown(
+        f"account {other.sender} has paid reference {other.reference.hex()} under another creation time, in block "
+        f"{other.height}. This order is not sent again, and has a result once it is cancelled or has expired"
+    )
+
+
 def decide_outcome(order: Order, evidence: Evidence) -> Outcome:
     """The action of a cancel stands for an order whose fields are not known."""
     action, receipt_action = order.action, evidence.receipt_action
@@ -122,10 +129,10 @@ def decide_outcome(order: Order, evidence: Evidence) -> Outcome:
             if (first.kind, first.amount) == (KINDS[known.kind], known.value):
                 return Settled(first)
     if (receipt := evidence.get_result()) is None:
+        if other := evidence.get_other_settlement():
+            return Mismatch(other) if evidence.is_absent else describe_repeat(other)
         if not evidence.is_absent:
             return build_unknown("the order has no known result")
-        if other := evidence.get_other_settlement():
-            return Mismatch(other)
         is_open = order.id[1].startswith(HOLD_ORDER_PREFIX) and not evidence.release
         return defer_to_hold("expired") if is_open else Expired()
     if receipt.reason == "duplicate":
@@ -138,6 +145,8 @@ def decide_outcome(order: Order, evidence: Evidence) -> Outcome:
             return Mismatch(receipt)
     if (receipt.sender, receipt.reference) != order.id:
         return Mismatch(receipt)
+    if receipt.kind == "cancel" and (other := evidence.get_other_settlement()):
+        return Mismatch(other)
     if receipt.defers_to_hold() and not evidence.release:
         return defer_to_hold(receipt.reason or "cancelled")
     return Cancelled(receipt) if receipt.kind == "cancel" else build_executed(receipt)

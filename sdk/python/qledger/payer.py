@@ -1,7 +1,8 @@
 """Takes orders and stored bytes to their outcomes. No lookup precedes that: a key executes at most once (O1)."""
 
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+from contextlib import suppress
+from dataclasses import dataclass, replace
 from itertools import groupby
 
 from .actions import CANCEL
@@ -56,7 +57,7 @@ class Payer:
 
     def send_orders(self, keys: Keys, is_cancel: bool, orders: Sequence[Order]) -> Steps[list[Outcome]]:
         """Sign each order, or its cancel, in bulks, and compare the result with the order."""
-        return self._submit_units(orders, *self._build_units(keys, is_cancel, orders))
+        return self._submit_units(orders, *self._build_units(keys, is_cancel, orders), keys)
 
     def send_order(self, key: SecretKey, order: Order) -> Steps[Outcome]:
         return (yield from self.send_orders(key, False, [order]))[0]
@@ -80,11 +81,13 @@ class Payer:
             trackers.append(tracker)
         return trackers, units
 
-    def submit_transactions(self, transactions: Sequence[Transaction]) -> Steps[list[Outcome]]:
+    def submit_transactions(self, transactions: Sequence[Transaction], keys: Keys | None) -> Steps[list[Outcome]]:
+        """`keys` only cancel an order that repeats a settled reference."""
         outcomes: list[Outcome] = []
         for is_current, run in groupby(split_units(transactions), lambda unit: all(map(Transaction.is_current, unit))):
             units = list(run)
-            found = iter((yield from (self._submit_stored_units if is_current else self._find_earlier_outcomes)(units)))
+            steps = self._submit_stored_units(units, keys) if is_current else self._find_earlier_outcomes(units)
+            found = iter((yield from steps))
             outcomes += (item for unit in units for item in check_stored_bytes(unit, [next(found) for _ in unit]))
         for indexes in list_group_slices(transactions):
             yield OWN_THREAD
@@ -95,12 +98,14 @@ class Payer:
                 outcomes[indexes] = [build_unknown(error)] * len(legs)
         return outcomes
 
-    def _submit_stored_units(self, stored_units: Sequence[Sequence[Transaction]]) -> Steps[list[Outcome]]:
+    def _submit_stored_units(
+        self, stored_units: Sequence[Sequence[Transaction]], keys: Keys | None
+    ) -> Steps[list[Outcome]]:
         units = [
             Unit([Tracker(self.chain_id, item.decode_order(), item.data) for item in unit]) for unit in stored_units
         ]
         trackers = [tracker for unit in units for tracker in unit.trackers]
-        return self._submit_units([tracker.order for tracker in trackers], trackers, units)
+        return self._submit_units([tracker.order for tracker in trackers], trackers, units, keys)
 
     def _find_earlier_outcomes(self, units: Sequence[Sequence[Transaction]]) -> Steps[list[Outcome]]:
         """Bytes that an earlier release signed cannot execute any more, so they are only looked up (K19)."""
@@ -117,13 +122,15 @@ class Payer:
         return outcomes + [build_unknown(reason)] * (len(transactions) - len(outcomes))
 
     def _submit_units(
-        self, orders: Sequence[Order], trackers: list[Tracker], units: list[Unit]
+        self, orders: Sequence[Order], trackers: list[Tracker], units: list[Unit], keys: Keys | None
     ) -> Steps[list[Outcome]]:
         """Return the outcome of each order, from the tracker with its index."""
         try:
             yield self.submitter.build_request(units, len(trackers))
         except QledgerError as error:
             record_failure(units, error)
+        if keys and (repeated := [item for item in trackers if item.evidence and not item.evidence.is_final()]):
+            yield from self._cancel_repeated_orders(keys, repeated)
         outcomes = []
         for order, tracker in zip(orders, trackers, strict=True):
             if (evidence := tracker.evidence) and needs_requests(order, evidence):
@@ -131,6 +138,16 @@ class Payer:
                 return self._resolve_trackers(orders, trackers)
             outcomes.append(decide_outcome(order, evidence) if evidence else tracker.failure)
         return outcomes
+
+    def _cancel_repeated_orders(self, keys: Keys, trackers: list[Tracker]) -> Steps[None]:
+        """O17: a node may have forwarded an order that it refused as a repeat, so only a cancel gives it a result."""
+        cancels, units = self._build_units(keys, True, [tracker.order for tracker in trackers])
+        # The orders were sent, so an error of the key must only leave them unknown.
+        with suppress(Exception):
+            yield self.submitter.build_request(units, len(cancels))
+        for tracker, cancel in zip(trackers, cancels, strict=True):
+            if tracker.evidence and cancel.evidence:
+                tracker.evidence = replace(cancel.evidence, other_receipt=tracker.evidence.other_receipt)
 
     def _resolve_trackers(self, orders: Sequence[Order], trackers: Sequence[Tracker]) -> list[Outcome]:
         # A hedged request may still add evidence.

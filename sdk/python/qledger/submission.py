@@ -7,7 +7,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import partial
 
-from .actions import LEG_KIND
+from .actions import CANCEL_KIND, LEG_KIND
 from .coalescing import Coalescer, Request, Waiter
 from .deadlines import CALL_DEADLINE
 from .errors import ApiError, QledgerError, UnavailableError, sanitize_text
@@ -17,9 +17,9 @@ from .outcomes import INVALID_SIGNATURE, build_unknown
 from .proofs import PENDING, REFUSED
 from .records import Receipt
 from .schema import NodeStatus, TransactionStatus
-from .transactions import TRANSACTION_SIZE, Transaction, list_group_slices, pack_lists
+from .transactions import TRANSACTION_SIZE, Order, Transaction, list_group_slices, pack_lists
 from .transport import LIST_HEADER, Node, encode_records
-from .units import DIVISION_SCOPE, GROUP_CONFLICT_MESSAGE, Rows, Unit, merge_calls
+from .units import DIVISION_SCOPE, GROUP_CONFLICT_MESSAGE, Rows, Tracker, Unit, merge_calls
 from .upload_window import UploadTimeoutError, UploadWindow
 
 # How long one request waits at a node for the results.
@@ -28,6 +28,7 @@ REQUEST_WAIT_S = 10.0
 SUBMISSION_INTERVAL_S = 0.02
 # The parts of the timeout after which a submission within a limited window is late, and a status request has failed.
 LIMITED_HEDGE_FRACTION, STATUS_TIMEOUT_FRACTION = 2 / 3, 1 / 4
+USED_REFERENCE = 10
 # The HTTP status, error code and message of each refusal.
 REFUSALS = {
     1: (400, "malformed_transaction", "the transaction is malformed"),
@@ -37,7 +38,7 @@ REFUSALS = {
     6: (503, "backlog_full", "the backlog is full"),
     8: (429, "rate_limited", "the budget of new accounts is used up"),
     9: (422, "upgrade_required", "the chain's rule version is below 4; its operators must run `qledger upgrade`"),
-    10: (409, "reference_used", GROUP_CONFLICT_MESSAGE),
+    USED_REFERENCE: (409, "reference_used", f"{GROUP_CONFLICT_MESSAGE}, or has paid a reference of this unit"),
     12: (400, "old_version", "the body has version 1 or 2"),
     13: (425, "too_early", "the creation time is over 60 s ahead of the node's clock"),
     14: (503, "too_old", "the creation time is below the floor, and the proof of absence does not exist yet"),
@@ -98,16 +99,29 @@ class Response:
     errors: list[ApiError]
 
 
+def is_repeated_order(order: Order, answer: Answer) -> bool:
+    """O17: the refusal has a proof, so the order goes to no further node, which may lack that settlement."""
+    claim, evidence = answer
+    if (claim.state, claim.reason) != (REFUSED, USED_REFERENCE) or order.action.kind == CANCEL_KIND:
+        return False
+    other = evidence.get_other_settlement()
+    return other is not None and (other.created_ms is None or other.created_ms // 1000 != order.created_ms // 1000)
+
+
 def record_answers(chain_id: bytes, rows: Rows, answers: Sequence[Answer]) -> Response:
     """Close each tracker whose evidence is final, or whose bytes the client's own check finds invalid."""
     response, has_used_leg = Response(needs_resend=False, errors=[]), False
-    for (tracker, _), (_, evidence) in zip(rows, answers, strict=True):
+    for (tracker, _), (claim, evidence) in zip(rows, answers, strict=True):
         if tracker.evidence is None and ((result := evidence.get_result()) or evidence.is_absent):
             if result and result.id == tracker.id:
                 evidence.receipt_action = tracker.order.action
             elif result and tracker.order.action.kind == LEG_KIND:
                 has_used_leg = True
             tracker.evidence, tracker.is_closed = evidence, True
+        elif tracker.evidence is None and is_repeated_order(tracker.order, (claim, evidence)):
+            tracker.evidence, tracker.is_closed = evidence, True
+            # The other rows of its bulk are signed again without it.
+            has_used_leg, response.needs_resend = has_used_leg or tracker.order.action.kind == LEG_KIND, True
     if has_used_leg:
         close_used_groups(chain_id, rows)
     for index, ((tracker, data), (claim, _)) in enumerate(zip(rows, answers, strict=True)):
@@ -132,10 +146,16 @@ def record_answers(chain_id: bytes, rows: Rows, answers: Sequence[Answer]) -> Re
 
 
 def close_used_groups(chain_id: bytes, rows: Rows) -> None:
-    """No block executes a group after another body has used the key of a leg (V44)."""
+    """No block executes a group after another body has used the key of a leg (V44). One that repeats is not resent."""
+
+    def is_used(leg: Tracker) -> bool:
+        if (evidence := leg.evidence) is None or evidence.is_absent:
+            return False
+        return (result := evidence.get_result()) is None or result.id != leg.id
+
     for indexes in list_group_slices([Transaction(chain_id, data) for _, data in rows]):
         legs = [tracker for tracker, _ in rows[indexes]]
-        if any(leg.evidence and (result := leg.evidence.get_result()) and result.id != leg.id for leg in legs):
+        if any(map(is_used, legs)):
             for leg in legs:
                 leg.is_closed = True
 

@@ -29,7 +29,7 @@ class Tracker:
         self.order, self.data, self.id = order, data, compute_transaction_id(chain_id, data[: BODY.size])
         # No further request can change the transaction's result.
         self.is_closed = False
-        # Final, and proved by a durable head.
+        # Proved by a durable head. It is final, unless the order repeats a settled reference (O17).
         self.evidence: Evidence | None = None
         # The latest answer that has no proof.
         self.refusal: ApiError | None = None

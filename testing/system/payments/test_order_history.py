@@ -48,7 +48,7 @@ class Orders:
                 self._add_command(f"payment {sender} {order}", 0)
                 self._add_command(f"cancel {sender} {order}", 1)
         self._add_command(f"group send {self.legs_name} --total=101 {order}", 1)
-        assert pay_rows(cluster, "a", self.rows) == 1
+        assert pay_rows(cluster, "a", self.rows, f"--batch-id={self.sender}") == 1
         self.unsent = Payment(self.sender, uuid.uuid4(), Transfer(1, 10_000), created_at=created_at)
         self.end_ms = created_at.timestamp() * 1000 + 1000
 
@@ -64,7 +64,7 @@ class Orders:
         cluster, machine = self.cluster, uuid.uuid4().hex
         for command_line, expected_status in self.commands:
             cluster.run_command(command_line, expected_status=expected_status, nodes=nodes, machine=machine)
-        assert pay_rows(cluster, machine, self.rows, nodes=nodes) == 1
+        assert pay_rows(cluster, machine, self.rows, f"--batch-id={self.sender}", nodes=nodes) == 1
         payments, expected = self.payments + [self.unsent] * is_sealed, [Settled, Rejected] + [Expired] * is_sealed
         with create_client(cluster, nodes, machine) as client:
             assert list(map(type, client.find_outcomes(payments))) == expected

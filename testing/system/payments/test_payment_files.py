@@ -34,7 +34,8 @@ def cluster() -> Iterator[Cluster]:
 @pytest.fixture
 def accounts(cluster: Cluster) -> list[int]:
     """A sender and three recipients that no other test uses."""
-    for path in cluster.directory.glob("*.result.csv"):
+    # Several tests pay an equal file under one batch id, which one machine refuses for another sender (O18).
+    for path in [*cluster.directory.glob("*.result.csv"), *cluster.directory.glob("state-*/qledger/*/batch-*/*")]:
         path.unlink()
     return [next(account_ids) for _ in range(4)]
 

@@ -1,54 +1,168 @@
 """A repeated command pays nothing again if its `--created-at` or `--from` differs."""
 
-import secrets
+import uuid
+from collections.abc import Iterator
+from datetime import UTC, datetime, timedelta
 
 import pytest
 
 from cluster import Cluster
-from cluster_clients import format_current_time, wait_for_expiry
+from cluster_clients import (
+    create_client,
+    create_genesis_sender,
+    format_current_time,
+    submit_transactions,
+    wait_for_expiry,
+)
 from polling import SETUP_TIMEOUT_S, wait_for_value
-from regression import check_regression, mark_known_bug
+from proxies import is_submission, start_http_proxy
+from qledger import Group, Leg, Mismatch, OutcomeUnknown, Payment, Settled, Transfer, generate_reference
+from qledger.actions import CANCEL_KIND
+from qledger.transport import LIST_HEADER
 
-RECIPIENT = 3
+SENDER, RECIPIENT = 2, 3
+TRANSFER = Transfer(RECIPIENT, 9)
+TIMEOUT_OPTION = f"--timeout={SETUP_TIMEOUT_S}"
+FORBIDDEN_RESPONSE = 403, b'{"error": {"code": "forbidden", "message": "refused by the proxy"}}'
 
 
-def read_recipient_balance(cluster: Cluster) -> int:
-    cluster.wait_for_blocks(0, 1)
-    return cluster.get_balance(RECIPIENT)
+@pytest.fixture(scope="module")
+def cluster() -> Iterator[Cluster]:
+    with Cluster("--max-lifetime-ms=5000", account_count=16) as cluster:
+        cluster.start_network()
+        yield cluster
+
+
+@pytest.fixture(scope="module")
+def references(cluster: Cluster) -> dict[int, list[uuid.UUID]]:
+    """By UUID version. Each has settled for `SENDER`, and the state has forgotten it."""
+    client, key = create_client(cluster, timeout_s=SETUP_TIMEOUT_S), create_genesis_sender(cluster, SENDER).key
+
+    def settle_references() -> list[uuid.UUID]:
+        created_at = datetime.now(UTC)
+        batch = [uuid.uuid4() for _ in range(16)] + [generate_reference(created_at)]
+        outcomes = client.send_payments(key, [Payment(SENDER, item, TRANSFER, created_at=created_at) for item in batch])
+        return batch if all(isinstance(outcome, Settled) for outcome in outcomes) else []
+
+    # On a loaded machine, an order can expire within the short lifetime.
+    batch = wait_for_value(settle_references)
+    for index in cluster.indexes:
+        wait_for_expiry(cluster, index)
+    return {4: batch[:-1], 7: batch[-1:]}
+
+
+def get_retry_time() -> datetime:
+    """A time in the future keeps the retry executable despite the short lifetime."""
+    return datetime.now(UTC) + timedelta(seconds=50)
+
+
+def read_balance(cluster: Cluster, account: int = RECIPIENT) -> int:
+    cluster.wait_for_blocks(0, 2)
+    return cluster.get_balance(account)
 
 
 @pytest.mark.bug(3330)
-@mark_known_bug(3330)
-def test_retry_with_another_creation_time_pays_once() -> None:
-    with Cluster("--max-lifetime-ms=5000", account_count=16) as cluster:
+@pytest.mark.parametrize(
+    ("command_line", "uuid_version"),
+    [
+        (f"transfer --from={SENDER} --to={RECIPIENT} --amount=9", 4),
+        (f"transfer --from={SENDER} --to={RECIPIENT} --amount=9", 7),
+        (f"hold create --from={SENDER} --to={RECIPIENT} --amount=9", 4),
+        ("group send legs.csv --total=10", 4),
+        (f"cancel --from={SENDER}", 4),
+    ],
+)
+def test_retry_with_another_creation_time_pays_once(cluster, references, command_line, uuid_version):
+    (cluster.directory / "legs.csv").write_text(f"from,to,amount\n5,{RECIPIENT},1\n{SENDER},{RECIPIENT},9\n")
+    expected_balance = read_balance(cluster, SENDER)
+    order = f"--reference={references[uuid_version].pop()} --created-at={get_retry_time().isoformat()}"
+    # The second run finds the cancel that the first one has sent.
+    statuses = [cluster.try_command(f"{command_line} {order} {TIMEOUT_OPTION}").returncode for _ in range(2)]
+    assert (statuses, read_balance(cluster, SENDER)) == ([5, 5], expected_balance)
 
-        def send_transfer(reference: str) -> bool:
-            order_options = f"--reference={reference} --created-at={format_current_time()}"
-            command_line = f"transfer --from=2 --to={RECIPIENT} --amount=9 {order_options} --timeout={SETUP_TIMEOUT_S}"
-            return cluster.try_command(command_line).returncode == 0
 
+@pytest.mark.bug(3330)
+def test_sdk_pays_the_other_rows_of_a_bulk_with_a_repeated_reference(cluster, references):
+    client, key = create_client(cluster, timeout_s=SETUP_TIMEOUT_S), create_genesis_sender(cluster, SENDER).key
+    expected_balance, created_at = read_balance(cluster) + 2 * 9, get_retry_time()
+    batch = [uuid.uuid4(), references[4].pop(), uuid.uuid4()]
+    for _ in range(2):
+        outcomes = client.send_payments(key, [Payment(SENDER, item, TRANSFER, created_at=created_at) for item in batch])
+        assert list(map(type, outcomes)) == [Settled, Mismatch, Settled]
+        assert outcomes[1].receipt.is_settlement()
+    assert read_balance(cluster) == expected_balance
+
+
+@pytest.mark.bug(3330)
+def test_sdk_pays_no_leg_of_a_group_with_a_repeated_reference(cluster, references):
+    keys = {sender: create_genesis_sender(cluster, sender).key for sender in (5, SENDER)}
+    group = Group(references[4].pop(), [Leg(sender, RECIPIENT, 9) for sender in keys], created_at=get_retry_time())
+    expected_balance = read_balance(cluster)
+    outcomes = create_client(cluster, timeout_s=SETUP_TIMEOUT_S).send_group(keys, group)
+    assert (list(map(type, outcomes)), read_balance(cluster)) == ([Mismatch, Mismatch], expected_balance)
+
+
+@pytest.mark.bug(3330)
+def test_stored_bytes_with_a_repeated_reference_are_unknown_until_their_cancel(cluster, references):
+    client, sender = create_client(cluster, timeout_s=SETUP_TIMEOUT_S), create_genesis_sender(cluster, SENDER)
+    transaction = sender.sign_transaction(TRANSFER, reference=references[4].pop(), created_at=get_retry_time())
+    expected_balance = read_balance(cluster)
+    assert submit_transactions(cluster, 0, [transaction])[0].outcome == "refused"
+    outcome = client.submit_transaction(transaction)
+    # Where the order has expired meanwhile, the proof of absence gives Mismatch.
+    assert isinstance(outcome, Mismatch) or "under another creation time" in outcome.reason
+    assert isinstance(client.cancel_transaction(sender.key, transaction), Mismatch)
+    assert read_balance(cluster) == expected_balance
+
+
+@pytest.mark.bug(3330)
+def test_refusal_of_a_repeat_is_not_final_without_a_cancel(cluster, references):
+    sender = create_genesis_sender(cluster, SENDER)
+
+    def drop_cancels(path, body, forward):
+        if is_submission(path, body) and body[LIST_HEADER.size + 1] == CANCEL_KIND:
+            return FORBIDDEN_RESPONSE
+        return forward(0)
+
+    client = create_client(cluster, [start_http_proxy(cluster, drop_cancels)], "b", timeout_s=SETUP_TIMEOUT_S)
+    payment = Payment(SENDER, references[4].pop(), TRANSFER, created_at=get_retry_time())
+    assert isinstance(client.send_payment(sender.key, payment), OutcomeUnknown)
+
+
+@pytest.fixture(scope="module")
+def file_cluster() -> Iterator[Cluster]:
+    with Cluster(account_count=16) as cluster:
         cluster.start_network()
-        # On a loaded machine, an order can expire within the short lifetime.
-        settled_reference = wait_for_value(lambda: send_transfer(reference := secrets.token_hex(16)) and reference)
-        wait_for_expiry(cluster)
-        expected_balance = read_recipient_balance(cluster)
-        send_transfer(str(settled_reference))
-        balance = read_recipient_balance(cluster)
-        with check_regression():
-            assert balance == expected_balance
+        yield cluster
+
+
+def build_pay_command(cluster: Cluster, batch_id: str, recipient: int = RECIPIENT) -> str:
+    (cluster.directory / f"{batch_id}.csv").write_text(f"id,to,amount\nrow-1,{recipient},10\n")
+    return f"pay {batch_id}.csv --batch-id={batch_id} --created-at={format_current_time()} --total=10 {TIMEOUT_OPTION}"
 
 
 @pytest.mark.bug(3331)
-@mark_known_bug(3331)
-def test_file_with_another_default_sender_is_paid_once() -> None:
-    with Cluster(account_count=16) as cluster:
-        cluster.start_network()
-        (cluster.directory / "payroll.csv").write_text(f"id,to,amount\nrow-1,{RECIPIENT},10\n")
-        batch_options = f"--batch-id=payroll-01 --created-at={format_current_time()} --total=10"
-        command_line = f"pay payroll.csv {batch_options} --timeout={SETUP_TIMEOUT_S}"
-        cluster.run_command(f"{command_line} --from=2")
-        expected_balance = read_recipient_balance(cluster)
-        cluster.try_command(f"{command_line} --from=4")
-        balance = read_recipient_balance(cluster)
-        with check_regression():
-            assert balance == expected_balance
+@pytest.mark.parametrize("machine", ["a", "b"])
+def test_file_with_another_default_sender_is_paid_once(file_cluster, machine):
+    cluster, batch_id = file_cluster, f"payroll-{machine}"
+    command_line, result_path = build_pay_command(cluster, batch_id), cluster.directory / f"{batch_id}.csv.result.csv"
+
+    def conceal_statements(path, _, forward):
+        return FORBIDDEN_RESPONSE if machine == "a" and "/statement" in path else forward(0)
+
+    # Machine a has only its stored senders, and machine b only the recipient's statement.
+    nodes = [start_http_proxy(cluster, conceal_statements)]
+    cluster.run_command(f"{command_line} --from=2", nodes=nodes)
+    expected = (3, read_balance(cluster), result_path.read_text())
+    result = cluster.try_command(f"{command_line} --from=4", nodes=nodes, machine=machine)
+    assert (result.returncode, read_balance(cluster), result_path.read_text()) == expected
+    assert "account 2" in result.stderr
+    cluster.run_command(f"{command_line} --from=2", nodes=nodes, machine=machine)
+
+
+@pytest.mark.bug(3331)
+def test_batch_id_stays_free_after_a_missing_key_and_for_another_payers_file(file_cluster):
+    command_line = build_pay_command(file_cluster, "rent")
+    file_cluster.run_command(f"{command_line} --from=4 --key=missing.key", expected_status=3)
+    file_cluster.run_command(f"{command_line} --from=2")
+    file_cluster.run_command(f"{build_pay_command(file_cluster, 'rent', recipient=6)} --from=4")

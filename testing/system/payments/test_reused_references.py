@@ -13,7 +13,19 @@ from cluster_clients import create_client
 from devnet_keys import GenesisAccountKey
 from polling import wait_for_value
 from proxies import start_http_proxy
-from qledger import Cancelled, Group, Leg, Mismatch, Outcome, OutcomeUnknown, Payment, Post, Rejected, Settled
+from qledger import (
+    Cancelled,
+    Group,
+    Leg,
+    Mismatch,
+    Outcome,
+    OutcomeUnknown,
+    Payment,
+    Post,
+    Rejected,
+    Settled,
+    generate_reference,
+)
 from qledger.proofs import RESULT
 from qledger.records import HOLD_ORDER_PREFIX
 from qledger.transport import LIST_HEADER
@@ -33,12 +45,14 @@ def format_order(reference: uuid.UUID) -> str:
 @pytest.mark.bug(1344)
 @pytest.mark.parametrize("is_reused", [False, True])
 def test_repeated_post_of_a_later_hold_is_settled(cluster, is_reused):
-    first = uuid.uuid4()
+    # A node admits the second hold without a search, because its reference gives its time (O17).
+    reuse_time = datetime.now(UTC) + timedelta(seconds=55)
+    first = generate_reference(reuse_time)
     cluster.run_command(f"hold create --from=10 --to=1 --amount=9 {format_order(first)}")
     cluster.run_command(f"hold void {first} --from=10")
     end_ms = datetime.now(UTC).timestamp() * 1000 + 2000
     wait_for_value(lambda: cluster.get_status(0, "floor_ms") > end_ms)
-    second, created_at = first if is_reused else uuid.uuid4(), datetime.now(UTC)
+    second, created_at = (first, reuse_time) if is_reused else (uuid.uuid4(), datetime.now(UTC))
     order = f"--reference={second} --created-at={created_at.isoformat()}"
     cluster.run_command(f"hold create --from=10 --to=1 --amount=9 {order}")
     for _ in range(2):

@@ -94,7 +94,7 @@ async fn sign_and_submit(
     };
     let transaction = client.sign_payment(payment, &*key).await?;
     let path = store_transaction(client, &transaction)?;
-    let outcome = wait_for_outcome(client.submit_transaction(&transaction)).await;
+    let outcome = wait_for_outcome(client.submit_with_key(&transaction, key)).await;
     if !matches!(outcome, TransactionOutcome::Unknown { .. } | TransactionOutcome::Refused(_)) {
         // A leftover file is harmless, and must not hide the result.
         let _ = std::fs::remove_file(&path);

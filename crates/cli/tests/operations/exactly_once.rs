@@ -103,6 +103,30 @@ fn test_bug_1204_used_reference_has_its_own_exit_status() {
 }
 
 #[test]
+fn test_bug_3330_bulk_pays_every_row_but_the_one_that_repeats_a_forgotten_reference() {
+    let (workspace, devnet) = start_short_window();
+    let (client, runtime) = (build_client(&devnet), Runtime::new().unwrap());
+    let send_rows = |references: &[u8], created_ms| {
+        let build_payment = |reference: &u8| Payment {
+            created_at_ms: Some(created_ms),
+            ..Payment::new(1, Reference([*reference; 16]), Action::Transfer { to: 2, amount: 5 })
+        };
+        let payments = Vec::from_iter(references.iter().map(build_payment));
+        runtime.block_on(client.send_payments(&payments, &|from| Arc::new(TestKey::new(from))))
+    };
+    // On a loaded machine, an order can expire within the short lifetime.
+    let (reference, first) = (3..)
+        .map(|reference| (reference, send_rows(&[reference], get_clock_ms()).remove(0)))
+        .find(|(_, outcome)| *outcome != TransactionOutcome::Expired)
+        .unwrap();
+    wait_for_expiry(&devnet);
+    let outcomes = send_rows(&[1, reference, 2], get_clock_ms() + 50_000);
+    assert!(outcomes[0].is_settled() && outcomes[2].is_settled(), "{outcomes:?}");
+    assert_eq!(outcomes[1], TransactionOutcome::Mismatch(first.get_receipt().unwrap().clone()));
+    workspace.assert_received(2, 15);
+}
+
+#[test]
 fn saved_proof_of_absence_verifies_offline_for_its_own_order_only() {
     let (workspace, mut devnet) = start_short_window();
     let created_ms = get_clock_ms();

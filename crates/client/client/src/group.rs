@@ -125,7 +125,7 @@ impl Client {
                 let signed = sign_bulk(&self.get_chain_id(), &keys(bulk[0].from.get()), bulk);
                 transactions.extend(signed.map_err(build_config_error)?);
             }
-            Ok(self.submit_transactions(&transactions).await)
+            Ok(self.submit_chunks(&transactions, Some(keys)).await)
         })
         .await
     }

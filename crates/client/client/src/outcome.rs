@@ -79,7 +79,7 @@ impl OrderEvidence {
         self.is_absent || self.get_result().is_some()
     }
 
-    fn get_other_settlement(&self) -> Option<&ReceiptView> {
+    pub(crate) fn get_other_settlement(&self) -> Option<&ReceiptView> {
         self.other_receipt.as_ref().filter(|other| is_settlement(other))
     }
 }
@@ -107,7 +107,13 @@ pub fn decide_outcome(payment: &Payment, evidence: &OrderEvidence) -> Transactio
     };
     let Some(receipt) = evidence.get_result().cloned() else {
         return match evidence.get_other_settlement() {
-            _ if !evidence.is_absent => TransactionOutcome::from_error("the order has no known result"),
+            None if !evidence.is_absent => TransactionOutcome::from_error("the order has no known result"),
+            Some(ReceiptView { from, reference, height, .. }) if !evidence.is_absent => {
+                TransactionOutcome::from_error(format!(
+                    "account {from} has paid reference {reference} under another creation time, in block {height}. This \
+                     order is not sent again, and has a result once it is cancelled or has expired"
+                ))
+            }
             Some(other) => TransactionOutcome::Mismatch(other.clone()),
             None if is_named_by_hold(&payment.id.reference) && evidence.release.is_empty() => defer_to_hold("expired"),
             None => TransactionOutcome::Expired,
@@ -125,6 +131,8 @@ pub fn decide_outcome(payment: &Payment, evidence: &OrderEvidence) -> Transactio
         ))
     } else if !is_same_order || receipt.get_payment_id() != payment.id {
         TransactionOutcome::Mismatch(receipt)
+    } else if let Some(other) = evidence.get_other_settlement().filter(|_| is_cancel) {
+        TransactionOutcome::Mismatch(other.clone())
     } else if receipt.defers_to_hold() && evidence.release.is_empty() {
         defer_to_hold(receipt.reason.as_deref().unwrap_or("cancelled"))
     } else if is_cancel {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
-use qledger_schema::CLIENT_BATCH_TRANSACTIONS;
+use qledger_schema::{CLIENT_BATCH_TRANSACTIONS, ErrorCode};
 use qledger_types::{AccountId, Action, SigningKey, Transaction, TransactionBody};
 
 use crate::bulks::{BulkScope, Signer};
@@ -110,10 +110,35 @@ impl Client {
         for (index, answer) in results.into_iter().flatten() {
             evidence[index] = answer;
         }
+        self.cancel_repeated_orders(payments, keys, &mut evidence).await;
         for (index, first_index) in repeats {
             evidence[index] = evidence[first_index].clone();
         }
         self.decide_outcomes(payments, evidence).await
+    }
+
+    /// O17: a node may have forwarded an order that it refused as a repeat, so only a cancel gives that order a result.
+    pub(crate) async fn cancel_repeated_orders(
+        &self,
+        payments: &[Payment],
+        keys: KeySource<'_>,
+        evidence: &mut [Evidence],
+    ) {
+        let build_row = |(index, (payment, evidence)): (usize, (&Payment, &Evidence))| {
+            evidence.as_ref().ok().filter(|evidence| !evidence.is_final())?.get_other_settlement()?;
+            let key = keys(payment.id.from);
+            let body = payment.to_cancel().build_body(key.get_public_key()).ok()?;
+            Some((index, body, Signer { key, scope: BulkScope::ANY }))
+        };
+        let rows = Vec::from_iter(payments.iter().zip(&*evidence).enumerate().filter_map(build_row));
+        if rows.is_empty() {
+            return;
+        }
+        for (index, answer) in Box::pin(self.send_rows(rows)).await {
+            if let (Ok(repeated), Ok(result)) = (&mut evidence[index], answer) {
+                *repeated = OrderEvidence { other_receipt: repeated.other_receipt.take(), ..result };
+            }
+        }
     }
 
     /// Returns the evidence of each row, with its index. A refused bulk's rows are signed again with a smaller scope.
@@ -127,8 +152,15 @@ impl Client {
             let trackers = Vec::from_iter(rows.iter().map(build_tracker));
             let answers = trackers.iter().zip(self.collect_evidence(&trackers).await);
             for ((index, body, signer), (tracker, answer)) in std::mem::take(&mut rows).into_iter().zip(answers) {
-                let is_refused = matches!(&answer, Err(outcome) if matches!(**outcome, TransactionOutcome::Refused(_)));
-                match tracker.signed_row.get().and_then(|row| row.retry_scope).filter(|_| is_refused) {
+                let retry_scope = match answer.as_ref().map_err(Box::as_ref) {
+                    Err(TransactionOutcome::Refused(detail)) => {
+                        (tracker.signed_row.get().and_then(|row| row.retry_scope))
+                            // The repeated order that caused this refusal has left the bulk.
+                            .or((detail.code == ErrorCode::ReferenceUsed).then_some(signer.scope))
+                    }
+                    _ => None,
+                };
+                match retry_scope {
                     Some(scope) => rows.push((index, body, Signer { scope, ..signer })),
                     None => results.push((index, answer)),
                 }

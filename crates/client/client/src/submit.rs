@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures_util::{StreamExt, stream};
 use qledger_schema::{CLIENT_BATCH_TRANSACTIONS, ErrorCode, ErrorDetail, Outcome, Refusal};
 use qledger_types::{
-    Action, OrderId, Reference, SignatureLibrary, Transaction, TransactionKind, pack_units, split_units,
+    Action, OrderId, Reference, SignatureLibrary, SigningKey, Transaction, TransactionKind, pack_units, split_units,
 };
 use tokio::time::{Instant, sleep_until};
 
@@ -16,7 +16,7 @@ use crate::evidence::{Answer, Evidence, build_unknown};
 use crate::failover::{Fanout, MAX_RETRY_DELAY, RETRY_DELAY, SubmissionEnd};
 use crate::splitting::send_in_parts;
 use crate::tracker::{Sharing, SignedRow, Tracker};
-use crate::{Client, ClientError, Payment, RawClient, RequestKind, TransactionOutcome};
+use crate::{Client, ClientError, KeySource, Payment, RawClient, RequestKind, TransactionOutcome};
 
 /// How long one request waits at a node for the results.
 const REQUEST_WAIT: Duration = Duration::from_secs(10);
@@ -29,16 +29,30 @@ impl Client {
         self.submit_transactions(std::slice::from_ref(transaction)).await.remove(0)
     }
 
+    /// Like [`Self::submit_transaction`]. If the reference has settled under another creation time, `key` cancels the
+    /// order, so that its outcome is `Mismatch` instead of `Unknown` (O17).
+    pub async fn submit_with_key(&self, transaction: &Transaction, key: Arc<dyn SigningKey>) -> TransactionOutcome {
+        self.submit_chunks(std::slice::from_ref(transaction), Some(&|_| Arc::clone(&key))).await.remove(0)
+    }
+
     /// Like [`Self::submit_transaction`], for any count. With over 16, the timeout applies to each step of each
     /// chunk of 4,096. The order of execution is not specified. The transactions of a bulk or group must be complete
     /// and in order.
     pub async fn submit_transactions(&self, transactions: &[Transaction]) -> Vec<TransactionOutcome> {
+        self.submit_chunks(transactions, None).await
+    }
+
+    pub(crate) async fn submit_chunks(
+        &self,
+        transactions: &[Transaction],
+        keys: Option<KeySource<'_>>,
+    ) -> Vec<TransactionOutcome> {
         let is_current = |transaction: &Transaction| transaction.body.get_order_id().is_some();
         let runs = transactions.chunk_by(|left, right| is_current(left) == is_current(right));
         let chunks = Vec::from_iter(runs.flat_map(|run| pack_units(run, CLIENT_BATCH_TRANSACTIONS)).map(|chunk| {
             self.limit_batch(chunk.len(), async move {
                 let outcomes = match is_current(&chunk[0]) {
-                    true => self.submit_chunk(chunk).await,
+                    true => self.submit_chunk(chunk, keys).await,
                     false => Box::pin(self.find_earlier_outcomes(chunk)).await,
                 };
                 let mut outcomes =
@@ -51,9 +65,17 @@ impl Client {
         stream::iter(chunks).buffered(MAX_CONCURRENT_CHUNKS).concat().await
     }
 
-    async fn submit_chunk(&self, transactions: &[Transaction]) -> Result<Vec<TransactionOutcome>, ClientError> {
+    async fn submit_chunk(
+        &self,
+        transactions: &[Transaction],
+        keys: Option<KeySource<'_>>,
+    ) -> Result<Vec<TransactionOutcome>, ClientError> {
         let payments = Vec::from_iter(transactions.iter().map(build_payment));
-        self.decide_outcomes(&payments, self.collect_evidence(&self.build_trackers(transactions)).await).await
+        let mut evidence = self.collect_evidence(&self.build_trackers(transactions)).await;
+        if let Some(keys) = keys {
+            self.cancel_repeated_orders(&payments, keys, &mut evidence).await;
+        }
+        self.decide_outcomes(&payments, evidence).await
     }
 
     /// By id, and else by the settlement of another signing. No proof of absence covers the earlier versions.
@@ -236,7 +258,11 @@ impl Client {
                 result => result?,
             };
             let is_pending = answers.iter().any(|(outcome, _)| *outcome == Outcome::Pending);
-            let refusals = open.iter().zip(answers).filter_map(|(tracker, answer)| self.record_answer(tracker, answer));
+            let has_repeat = open.iter().zip(&answers).any(|(tracker, answer)| is_repeated_order(tracker, answer));
+            let refusals = open
+                .iter()
+                .zip(answers)
+                .filter_map(|(tracker, answer)| self.record_answer(tracker, answer, has_repeat));
             // A retryable refusal takes precedence, because the call ends once no node gives one.
             let refusal = refusals.max_by_key(|detail| detail.code.is_retryable());
             if sharing == Sharing::Shared {
@@ -248,13 +274,15 @@ impl Client {
         }
     }
 
-    /// Returns the node's reason for a transaction that stays open and is not pending.
-    fn record_answer(&self, tracker: &Tracker, (outcome, mut evidence): Answer) -> Option<ErrorDetail> {
+    /// Returns the node's reason for a transaction that stays open and is not pending. `has_repeat` is whether
+    /// [`is_repeated_order`] holds for any transaction of the request.
+    fn record_answer(&self, tracker: &Tracker, answer: Answer, has_repeat: bool) -> Option<ErrorDetail> {
+        let (is_repeated, (outcome, mut evidence)) = (is_repeated_order(tracker, &answer), answer);
         let progress = &mut *tracker.progress.lock();
         if matches!(progress.evidence, Some(Ok(_))) {
             return None;
         }
-        if evidence.is_final() {
+        if evidence.is_final() || is_repeated {
             if evidence.get_result().is_some_and(|receipt| receipt.id == tracker.id) {
                 evidence.receipt_action = tracker.body.parse_action().ok();
             } else if let Some(conflict) = tracker.group_conflict.as_ref().filter(|_| !evidence.is_absent) {
@@ -270,6 +298,7 @@ impl Client {
                 let concerns_one_row = !matches!(refusal, Refusal::BacklogFull | Refusal::TooOld);
                 let row = tracker.get_signed_row();
                 if (row.retry_scope.is_some() && concerns_one_row)
+                    || (has_repeat && refusal == Refusal::UsedReference && tracker.signer.is_some())
                     || (row.is_single && self.is_provably_invalid(&tracker.build_transaction(), refusal))
                 {
                     progress.evidence = Some(Err(Box::new(TransactionOutcome::Refused(detail))));
@@ -302,6 +331,14 @@ impl Client {
             _ => false,
         }
     }
+}
+
+/// O17: the refusal has a proof, so the order goes to no further node, which may lack that settlement.
+fn is_repeated_order(tracker: &Tracker, (outcome, evidence): &Answer) -> bool {
+    *outcome == Outcome::Refused(Refusal::UsedReference)
+        && tracker.body.kind != TransactionKind::Cancel as u8
+        && (evidence.get_other_settlement())
+            .is_some_and(|other| other.created_ms.map(|time_ms| time_ms / 1000) != Some(tracker.order.get_second()))
 }
 
 fn is_leg(transaction: &Transaction) -> bool {

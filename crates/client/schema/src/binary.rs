@@ -157,7 +157,7 @@ pub enum Refusal {
     OpeningBudget = 8,
     #[error("the chain's rule version is below 4, so it admits nothing; its operators must run `qledger upgrade`")]
     RuleVersion = 9,
-    #[error("another leg of its group has a key that is already used, so no leg of this group can execute")]
+    #[error("another order has the key of a leg of its group, or has paid a reference of its unit under another time")]
     UsedReference = 10,
     #[error("the body's version is 1 or 2, expected 4; update the client, which must sign `created_ms`")]
     OldVersion = 12,

@@ -210,12 +210,17 @@ fn screen_transactions(
     let mut lookup = build_lookup(context, ledger, transactions);
     lookup.read_window(ledger)?;
     // The node's clock, not the block's time: after a quorum's clocks jumped ahead, such bodies would raise the floor (V41).
-    let latest_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64 + MAX_CLOCK_SKEW_MS;
+    let clock_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+    let latest_ms = clock_ms + MAX_CLOCK_SKEW_MS;
+    // A cancel pays nothing, and decides an order that is refused here.
+    let is_payment = |index: &usize| transactions[*index].body.kind != TransactionKind::Cancel as u8;
+    let repeated_indexes = lookup.find_repeated_orders(ledger, (0..transactions.len()).filter(is_payment), clock_ms)?;
     for unit in list_units(transactions) {
         // A unit travels whole, so its executable orders share a refusal. A skipped group does not stop the rest of its bulk.
         let refusal = unit.clone().find_map(|index| match lookup.verdicts[index] {
             Err(refusal) => Some(refusal).filter(|refusal| *refusal != Refusal::UsedReference),
             Ok(_) if !lookup.is_executable(index) => None,
+            Ok(_) if repeated_indexes.binary_search(&index).is_ok() => Some(Refusal::UsedReference),
             Ok(_) if lookup.orders[index].created_ms > latest_ms => Some(Refusal::TooEarly),
             Ok(_) => check_new_key(&transactions[index]).err().map(|_| Refusal::Malformed),
         });

@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use qledger_schema::Refusal;
 use qledger_storage::{Ledger, LocatedReceipt, OrderOutcome};
-use qledger_types::{Height, ORDER_RULE_VERSION, OrderId, PublicKey, STATUS_DUPLICATE, TransactionId};
+use qledger_types::{
+    Height, ORDER_RULE_VERSION, OrderId, PublicKey, Receipt, STATUS_DUPLICATE, TransactionId, TransactionKind,
+};
 
 use crate::block_cache::{OrderKey, ReceiptIndex};
 use crate::context::Context;
@@ -168,22 +170,74 @@ impl Lookup {
         Ok(())
     }
 
+    /// The orders at `indexes` whose reference has settled under another time, if a block could execute them after it has
+    /// forgotten that (O17). Reads the disk, but not the archive. `clock_ms` is the node's time.
+    pub fn find_repeated_orders(
+        &self,
+        ledger: &Ledger,
+        indexes: impl Iterator<Item = usize>,
+        clock_ms: u64,
+    ) -> ApiResult<Vec<usize>> {
+        // The first block of version 4 sets its floor above every current time (V35).
+        if self.floor_ms == 0 {
+            return Ok(Vec::new());
+        }
+        // A block rejects the repeat of a settlement that has half of its lifetime left, which gives the client a proof.
+        let recent_ms = self.floor_ms.midpoint(clock_ms.max(self.floor_ms));
+        let indexes =
+            indexes.filter(|index| self.is_executable(*index) && !is_dated_by_reference(&self.orders[*index]));
+        let settlements = self.find_local_settlements(ledger, indexes.collect())?.into_iter();
+        let is_repeated = |(index, other): &(usize, LocatedReceipt)| {
+            let limit_ms = recent_ms.min(self.orders[*index].created_ms);
+            other.receipt.get_order_id().is_none_or(|other| other.get_second() < limit_ms / 1000)
+        };
+        Ok(settlements.filter(is_repeated).map(|(index, _)| index).collect())
+    }
+
+    fn find_local_settlements(&self, ledger: &Ledger, indexes: Vec<usize>) -> ApiResult<Vec<(usize, LocatedReceipt)>> {
+        let mut found = self.find_reference_results(ledger.get_local_ledger(), indexes)?;
+        found.retain(|(_, located)| located.receipt.is_settled() && !is_cancel(&located.receipt));
+        Ok(found)
+    }
+
+    fn find_reference_results(&self, ledger: &Ledger, indexes: Vec<usize>) -> ApiResult<Vec<(usize, LocatedReceipt)>> {
+        if indexes.is_empty() {
+            return Ok(Vec::new());
+        }
+        let payments = Vec::from_iter(indexes.iter().map(|index| self.orders[*index].get_payment_id()));
+        let results = ledger.find_payments(&payments)?.records.into_iter().map(|record| record.result);
+        Ok(indexes.into_iter().zip(results).filter_map(|(index, result)| Some((index, result?))).collect())
+    }
+
     /// The extra receipts of O8, each with the index of its order, ascending. Reads the disk.
     pub fn find_other_receipts(&self, ledger: &Ledger) -> ApiResult<Vec<(usize, LocatedReceipt)>> {
         let indexes =
             Vec::from_iter((0..self.orders.len()).filter(|index| needs_other_receipt(&self.verdicts[*index])));
-        if indexes.is_empty() {
-            return Ok(Vec::new());
-        }
         // A search by reference reads every volume of the archive, which an expired payment file must not wait for.
         let is_expired_list = indexes.len() > 1
             && indexes.iter().all(|index| matches!(self.verdicts[*index], Ok(OrderOutcome::Absent { .. })));
         let ledger = if is_expired_list { ledger.get_local_ledger() } else { ledger };
-        let payments = Vec::from_iter(indexes.iter().map(|index| self.orders[*index].get_payment_id()));
-        let results = ledger.find_payments(&payments)?.records.into_iter().map(|record| record.result);
-        let found = indexes.into_iter().zip(results).filter_map(|(index, result)| Some((index, result?)));
-        Ok(found.filter(|(_, located)| located.height <= self.height).collect())
+        let mut found = self.find_reference_results(ledger, indexes)?;
+        let may_be_repeated = |index: &usize| match &self.verdicts[*index] {
+            Ok(OrderOutcome::Executed(own)) => is_cancel(&own.receipt) && own.receipt.status != STATUS_DUPLICATE,
+            verdict => *verdict == Err(Refusal::UsedReference),
+        };
+        let indexes = (0..self.orders.len()).filter(may_be_repeated);
+        let indexes = indexes.filter(|index| !is_dated_by_reference(&self.orders[*index])).collect();
+        found.extend(self.find_local_settlements(ledger, indexes)?);
+        found.retain(|(_, located)| located.height <= self.height);
+        found.sort_unstable_by_key(|(index, _)| *index);
+        Ok(found)
     }
+}
+
+/// Whether the reference is a UUIDv7 of the order's second, so that the caller has not chosen the time.
+fn is_dated_by_reference(order: &OrderId) -> bool {
+    order.reference.get_uuid_time_ms().is_some_and(|time_ms| time_ms / 1000 == order.get_second())
+}
+
+fn is_cancel(receipt: &Receipt) -> bool {
+    receipt.kind == TransactionKind::Cancel as u8
 }
 
 fn needs_history(verdict: &Verdict) -> bool {

@@ -1,9 +1,10 @@
-//! `qledger pay`. The ledger is a batch's only record: section 4 of `spec/payments.md` has the rules.
+//! `qledger pay`. The ledger is the only record of a batch's rows: section 4 of `spec/payments.md` has the rules.
 
 mod batch;
 mod earlier_release;
 mod input;
 mod old_journal;
+mod other_senders;
 mod records;
 mod report;
 mod row;
@@ -125,11 +126,15 @@ fn pay_file(arguments: Arguments) -> Result<ExitCode> {
     };
     let (runtime, mut progress) = (tokio::runtime::Runtime::new()?, Progress::new(&run.rows));
     let read_ledger = async {
+        let recipient_check = other_senders::start_recipient_check(&run);
         run.read_earlier_attempts(&mut progress).await?;
-        if progress.attempt_times.is_empty() {
-            earlier_release::check_new_batch(&run, &input_path, &batch_id, created_ms).await?;
+        if !progress.attempt_times.is_empty() {
+            recipient_check.abort();
+            return other_senders::store_batch(&run).map(drop);
         }
-        anyhow::Ok(())
+        other_senders::check_stored_batches(&run)?;
+        earlier_release::check_new_batch(&run, &input_path, &batch_id, created_ms).await?;
+        recipient_check.await?
     };
     let result = mark_unknown(runtime.block_on(run_until_interrupt(read_ledger)).flatten()).and_then(|()| {
         // An earlier result file may be another batch's, or call a row rejected that this run pays before it crashes.

@@ -12,6 +12,7 @@ use qledger_types::{AccountId, Action, Height, NO_ACCOUNT, TransactionKind};
 
 use super::batch::Batch;
 use super::input::PaymentRow;
+use super::other_senders::store_new_batch;
 use super::records::Records;
 use super::row::{AttemptResult, Content, Mode, ReceiptPosition, Request, RowProgress};
 use crate::output::{print_line, print_progress};
@@ -94,6 +95,10 @@ impl Run {
         }
         signers.insert(records.get_lowest_sender());
         let keys = Arc::new(SenderKeys::load_keys(&self.client, &self.key_paths, signers).await?);
+        // Only with the keys, so that a mistyped `--from` does not use the batch id up.
+        if progress.attempt_times.is_empty() {
+            store_new_batch(self)?;
+        }
         if self.mode == Mode::Cancel {
             progress.start_height = records.prove_current_height(&keys).await?;
         }

@@ -114,7 +114,7 @@ pub async fn submit_transaction(
     let outcome = convert_verdict(&lookup, 0);
     let (height, id) = (lookup.height, lookup.bodies[0].id);
     let mut answer = match (outcome, lookup.verdicts[0]) {
-        (Outcome::Refused(refusal), _) if refusal != Refusal::BeforeUpgrade => {
+        (Outcome::Refused(refusal), _) if !matches!(refusal, Refusal::BeforeUpgrade | Refusal::UsedReference) => {
             return Err(describe_refusal(refusal, &transaction, &lookup));
         }
         (Outcome::Executed { .. }, Ok(OrderOutcome::Executed(own))) if !build_receipt_view(own).is_duplicate() => {
@@ -195,6 +195,7 @@ fn read_order_status(
         }
         (_, Some(other)) => Err(build_reference_error(&other, "an order with another creation time")),
         (Ok(OrderOutcome::BeforeUpgrade), None) => Err(describe_refusal(Refusal::BeforeUpgrade, transaction, lookup)),
+        (Err(refusal), None) => Err(describe_refusal(refusal, transaction, lookup)),
         (_, None) => Ok(reason.into_iter().fold(answer, mark_unknown)),
     }
 }
