@@ -121,11 +121,14 @@ impl Sealer {
 
     /// How many transactions the lane takes now, if others could take them instead.
     pub fn compute_credit(&self, view: View) -> u64 {
+        if view.context.now.monotonic_ms < self.slow_disk_end_ms { 0 } else { self.compute_bandwidth_credit(view) }
+    }
+
+    /// Like [`Self::compute_credit`], but regardless of the disk's latency.
+    fn compute_bandwidth_credit(&self, view: View) -> u64 {
         let quota = build_bandwidth_quota(view.pacing.bandwidth_rate);
-        let credit = self.bandwidth_bucket.compute_credit(quota, view.context.now.monotonic_ms);
-        let is_disk_slow = view.context.now.monotonic_ms < self.slow_disk_end_ms;
-        if self.is_caught_up && !is_disk_slow && !self.has_signing_failure(view.context) && self.is_open(view, 0) {
-            credit
+        if self.is_caught_up && !self.has_signing_failure(view.context) && self.is_open(view, 0) {
+            self.bandwidth_bucket.compute_credit(quota, view.context.now.monotonic_ms)
         } else {
             0
         }
@@ -145,7 +148,10 @@ impl Sealer {
         // A sender uses the quota of a whole rotation while this lane is active.
         let burst_ms = lanes.get_active_count().saturating_mul(ROTATION_STEP_MS).max(MIN_SENDER_BURST_MS);
         let (quota, count) = (Quota::from_duration(sender_rate, burst_ms), forward.len() as u64);
-        let is_accepted = self.compute_credit(view) > 0
+        // A sender that cannot vote may have lost its signer, and then cannot seal a refused forward itself.
+        let may_lack_signer = context.peers.get_peer(&context.get_key(sender)).is_some_and(|peer| peer.cannot_vote);
+        let credit = if may_lack_signer { self.compute_bandwidth_credit(view) } else { self.compute_credit(view) };
+        let is_accepted = credit > 0
             && self.has_forward_capacity(view, 0, forward)
             && context.validator.is_some_and(|lane| {
                 let unsealed_count = self.count_queued().saturating_add(count);

@@ -7,7 +7,7 @@ use qledger_replica::{Effect, Event, Settings};
 use qledger_types::testing::{build_genesis, derive_operator_key, derive_validator_key};
 use qledger_types::{
     Approval, ApprovedChange, Batch, Body, Change, ChangeAction, Hash, LaneCut, LaneMessage, LaneTip, Message,
-    Operation, Probe, PublicKey, Records, Registry, Rules, Signable, Transaction, ValidatorId,
+    Operation, PeerStatus, Probe, PublicKey, Records, Registry, Rules, Signable, Transaction, ValidatorId,
 };
 
 use crate::fixture::{
@@ -332,6 +332,26 @@ fn test_bug_975_validator_that_cannot_sign_forwards_to_avoided_lanes() {
     assert_eq!(receivers, BTreeSet::from([1, 2, 3]));
     (0..600).for_each(|_| fixture.advance_time(10));
     assert!(!take_routed(&mut fixture).forwards.is_empty());
+}
+
+#[test]
+fn test_bug_3241_lane_with_a_slow_disk_takes_the_forward_of_a_validator_that_cannot_vote() {
+    let mut fixture = Fixture::boot_validator(0, Options::default());
+    fixture.complete_recovery();
+    fixture.deliver_message(1, Message::Forward(build_transactions(10)));
+    (0..2).for_each(|_| fixture.advance_time(250));
+    fixture.deliver_event(Event::BatchesSynced { ordinal: 1 });
+    assert_eq!(take_routed(&mut fixture).sealed_count, 10);
+    let sealed_counts = [true, false, true].map(|can_vote| {
+        let lane_head = LaneTip::EMPTY;
+        let status =
+            PeerStatus { finalized_height: 0, round: 0, lane_head, is_diverged: false, can_vote, swap_state: None };
+        fixture.deliver_message(1, Message::Status(status));
+        fixture.deliver_message(1, Message::Forward(build_transactions(10)));
+        fixture.advance_time(250);
+        take_routed(&mut fixture).sealed_count
+    });
+    assert_eq!(sealed_counts, [0, 10, 0]);
 }
 
 /// Otherwise a crash would lose a batch that peers hold, and the next one would fork the lane.
