@@ -10,6 +10,10 @@ use qledger_types::{Action, ChainVerifier, Evidence, Hash, Height, Reference, Tr
 use crate::byzantine::{Behavior, Equivocation, EquivocationRecord, SIGNAL_AMOUNT, Timing, read_records};
 use crate::harness::Harness;
 
+/// Evidence jails the proposer, so the attack has one round. With the default timeout, a delay of 100 ms ends that round
+/// before both sides have voted (C15), and the fault does not occur.
+const ROUND_TIMEOUT_MS: u64 = 8000;
+
 /// Two blocks that one proposer signed for round 0 of `height`.
 pub struct Attack {
     pub height: Height,
@@ -49,6 +53,9 @@ pub fn run_relayed_attack(harness: &mut Harness, timing: Timing, omits_evidence:
         omits_evidence,
     });
     byzantine.iter().try_for_each(|&node_index| harness.set_behavior(node_index, Some(&behavior)))?;
+    harness.edit_all_configs(|config| {
+        (config.replica.base_timeout_ms, config.replica.max_timeout_ms) = (ROUND_TIMEOUT_MS, ROUND_TIMEOUT_MS);
+    })?;
     let percent = harness.compute_stake_percent(byzantine.iter().copied());
     harness.log(format!("validators with {percent:.0}% of the stake are Byzantine"));
     harness.start_network()?;
