@@ -255,7 +255,12 @@ impl Replica {
             Event::BatchRefused(header) => self.mempool.record_refused_batch(context, &header),
             Event::Intake(transactions) => self.mempool.add_intake(context, &transactions),
             Event::Resubmitted(transactions) => self.mempool.add_resubmitted(&transactions),
-            Event::BatchSealed(batch) => self.mempool.store_own_batch(context, outbox, batch),
+            Event::BatchSealed(batch) => {
+                if batch.is_none() {
+                    self.signer.record_failed_seal();
+                }
+                self.mempool.store_own_batch(context, outbox, batch)
+            }
             Event::StateInstalled => self.mempool.begin_return(context, outbox),
             Event::Stopping => {
                 self.mempool.begin_shutdown();

@@ -38,6 +38,8 @@ pub(crate) struct SignerClient {
     supplied_epoch: Option<u64>,
     /// The start of the wait for the next response.
     wait_start_ms: Option<u64>,
+    /// A batch signature, which has a shorter timeout, has failed during that wait.
+    has_failed_seal: bool,
     /// The key's latest failure, until it signs again.
     key_failure: Option<String>,
     /// The tip's incarnation. A signer in another one is only moved.
@@ -63,6 +65,7 @@ impl SignerClient {
             parents: parents.into_iter().collect(),
             supplied_epoch: None,
             wait_start_ms: None,
+            has_failed_seal: false,
             key_failure: None,
             incarnation: context.get_incarnation(),
             restart_memberships: restart
@@ -93,9 +96,15 @@ impl SignerClient {
         self.key_failure.is_some()
     }
 
+    pub fn record_failed_seal(&mut self) {
+        self.has_failed_seal = !self.pending.is_empty();
+    }
+
     pub fn is_overdue(&self, context: &Context) -> bool {
-        self.wait_start_ms
-            .is_some_and(|start_ms| context.now.monotonic_ms.saturating_sub(start_ms) > OVERDUE_RESPONSE_MS)
+        self.has_failed_seal
+            || self
+                .wait_start_ms
+                .is_some_and(|start_ms| context.now.monotonic_ms.saturating_sub(start_ms) > OVERDUE_RESPONSE_MS)
     }
 
     /// Returns the status if no request with `purpose` is in flight or was refused within `RETRY_DELAY_MS`.
@@ -132,7 +141,7 @@ impl SignerClient {
     ) -> Option<(Purpose, Output)> {
         let purpose = self.pending.pop_front()?;
         self.status = Some(response.status);
-        self.wait_start_ms = None;
+        (self.wait_start_ms, self.has_failed_seal) = (None, false);
         match response.result {
             Ok(output) => {
                 self.key_failure.take_if(|_| !matches!(output, Output::Done | Output::Record(_)));

@@ -354,6 +354,26 @@ fn test_bug_3241_lane_with_a_slow_disk_takes_the_forward_of_a_validator_that_can
     assert_eq!(sealed_counts, [0, 10, 0]);
 }
 
+/// The node leaves the mesh before a consensus request times out.
+#[test]
+fn test_bug_3241_validator_denies_can_vote_from_a_failed_seal_until_its_signer_responds() {
+    let mut fixture = boot_entry_node(4);
+    let take_claims = |fixture: &mut Fixture| {
+        fixture.take_effects(|effect| match effect {
+            Effect::Broadcast(Message::Status(status)) => Some(status.can_vote),
+            _ => None,
+        })
+    };
+    (fixture.deferred_responses, fixture.is_key_unavailable) = (Some(vec![Event::Tick]), true);
+    fixture.fetch_block(build_empty_block(&fixture.tip, 0, fixture.now.unix_ms));
+    assert_ne!(take_claims(&mut fixture).last(), Some(&false));
+    fixture.deliver_message(1, Message::Forward(build_transactions(10)));
+    fixture.advance_time(10);
+    assert_eq!(take_claims(&mut fixture), [false]);
+    fixture.deferred_responses.take().unwrap().into_iter().for_each(|event| fixture.deliver_event(event));
+    assert_eq!(take_claims(&mut fixture), [true]);
+}
+
 /// Otherwise a crash would lose a batch that peers hold, and the next one would fork the lane.
 #[test]
 fn own_batch_is_sent_only_after_its_sync() {
