@@ -13,6 +13,7 @@ mod relay_loss;
 mod split_brain;
 mod sync_lie;
 mod unchecked_intake;
+mod vote_observer;
 mod withholding;
 
 use std::collections::BTreeSet;
@@ -33,6 +34,7 @@ use qledger_types::{Genesis, Hash, ImplementationSet, SecretKey, ValidatorId};
 use serde::{Deserialize, Serialize};
 pub use split_brain::{PRECOMMITS_DENIED_MESSAGE, SplitBrain};
 pub use sync_lie::{SYNC_LIE_MESSAGE, SyncLie};
+pub use vote_observer::VOTE_COLLECTED_MESSAGE;
 pub use withholding::{WITHHELD_BATCH_MESSAGE, WITHHELD_RELAY_MESSAGE, Withholding};
 
 use crate::harness::{build_unpatched_program, find_binary};
@@ -73,6 +75,8 @@ pub enum Behavior {
     UncheckedIntake {
         directory: PathBuf,
     },
+    /// The node stays honest.
+    VoteObserver,
     Withholding(Withholding),
 }
 
@@ -130,6 +134,9 @@ pub fn run_node(config_path: &Path, behavior: Behavior) -> Result<()> {
         Behavior::RelayLoss { proposers } => {
             let keys = (0..).zip(config.load_genesis()?.validators).map(|(id, validator)| (id, validator.key));
             Arc::new(relay_loss::RelayLoss { proposer_keys: keys.filter(|(id, _)| proposers.contains(id)).collect() })
+        }
+        Behavior::VoteObserver => {
+            Arc::new(vote_observer::VoteObserver { validator: Identity::load(&config)?.validator })
         }
         Behavior::SyncLie(lie) => Arc::new(lie),
         Behavior::Equivocation(plan) => {

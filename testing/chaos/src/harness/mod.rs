@@ -225,8 +225,10 @@ impl Harness {
         };
         command.extend(["--config".into(), self.devnet.get_layout().get_config_path(node_index).display().to_string()]);
         let mut history = self.history.lock();
-        let is_byzantine =
-            !matches!(behavior, None | Some(Behavior::RelayLoss { .. } | Behavior::UncheckedIntake { .. }));
+        let is_byzantine = !matches!(
+            behavior,
+            None | Some(Behavior::RelayLoss { .. } | Behavior::UncheckedIntake { .. } | Behavior::VoteObserver)
+        );
         history.nodes[node_index].is_byzantine = is_byzantine;
         history.former_byzantine_nodes.extend(is_byzantine.then_some(node_index));
         self.devnet.set_command(node_index, command)

@@ -1,6 +1,8 @@
 //! Every vote collector of 16 consecutive heights is Byzantine.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use qledger_replica::list_collectors;
@@ -8,7 +10,7 @@ use qledger_types::Height;
 
 use super::outage::LogReader;
 use super::{Scenario, build_cases};
-use crate::byzantine::{Behavior, CERTIFICATE_FORGED_MESSAGE};
+use crate::byzantine::{Behavior, CERTIFICATE_FORGED_MESSAGE, VOTE_COLLECTED_MESSAGE};
 use crate::harness::{Harness, NetworkPlan};
 
 pub const SCENARIO: Scenario = Scenario {
@@ -32,20 +34,46 @@ fn run(harness: &mut Harness, _: &str) -> Result<()> {
     let collectors = list_collectors(&harness.devnet.get_genesis().build_membership(), ATTACKED_HEIGHTS.start);
     let collectors = Vec::from_iter(collectors.into_iter().map(usize::from));
     harness.edit_all_configs(|config| config.replica.max_direct_voters = 0)?;
-    collectors
-        .iter()
-        .try_for_each(|node_index| harness.set_behavior(*node_index, Some(&Behavior::CorruptCollector)))?;
-    let logs = Vec::from_iter(collectors.iter().map(|node_index| LogReader::new(harness, *node_index)));
+    let (mut logs, mut honest_logs) = (Vec::new(), Vec::new());
+    for node_index in 0..harness.devnet.count_nodes() {
+        let (behavior, logs) = if collectors.contains(&node_index) {
+            (Behavior::CorruptCollector, &mut logs)
+        } else {
+            (Behavior::VoteObserver, &mut honest_logs)
+        };
+        harness.set_behavior(node_index, Some(&behavior))?;
+        logs.push(LogReader::new(harness, node_index));
+    }
     harness.start_network()?;
     harness.wait_for_height(ATTACKED_HEIGHTS.end)?;
     logs.iter().try_for_each(|log| log.wait_for_text(harness, CERTIFICATE_FORGED_MESSAGE))?;
+    check_collected_heights(harness, &honest_logs)?;
     // Two of the first heights' collectors are honest.
     let baseline_ms = compute_median_interval_ms(harness, 3..15)?;
     let attacked_ms = compute_median_interval_ms(harness, ATTACKED_HEIGHTS)?;
     harness
         .log(format!("the median block interval was {baseline_ms} ms before the attack, and {attacked_ms} ms in it"));
     harness.record_measurement("median_interval_ms", attacked_ms);
-    ensure!(attacked_ms < FALLBACK_MS.max(2 * baseline_ms), "the validators kept waiting for the collectors");
+    let [interval, goal] = [attacked_ms, FALLBACK_MS.max(2 * baseline_ms) - 1].map(Duration::from_millis);
+    harness.check_speed_goal("the median block interval in the attack", interval, goal)
+}
+
+/// A validator waits for the collectors only at a height at which it sends a vote to them alone.
+fn check_collected_heights(harness: &mut Harness, honest_logs: &[LogReader]) -> Result<()> {
+    let mut heights = BTreeSet::<Height>::new();
+    for log in honest_logs {
+        for line in log.list_lines(VOTE_COLLECTED_MESSAGE)? {
+            let height = line.rsplit(' ').next().and_then(|height| height.parse::<Height>().ok());
+            heights.insert(height.with_context(|| format!("{line:?} does not end with a height"))?);
+        }
+    }
+    ensure!(heights.range(..ATTACKED_HEIGHTS.start).next().is_some(), "no vote was collected before the attack");
+    let attacked_heights = Vec::from_iter(heights.range(ATTACKED_HEIGHTS));
+    harness.record_measurement("collected_height_count", attacked_heights.len());
+    ensure!(
+        2 * attacked_heights.len() < ATTACKED_HEIGHTS.count(),
+        "the validators kept waiting for the collectors, at heights {attacked_heights:?}"
+    );
     Ok(())
 }
 

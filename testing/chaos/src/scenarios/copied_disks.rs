@@ -34,8 +34,15 @@ fn run(harness: &mut Harness, case: &str) -> Result<()> {
     }
     harness.wait_for_blocks(4)?;
     harness.wait_until_converged()?;
-    kill_nodes(harness, &restored)?;
-    harness.wait_for_halt(None)?;
+    // A node that lags fetches a block before its transactions. The majority has executed each block, and supplies them.
+    let majority = harness.devnet.list_nodes_of("flat");
+    kill_nodes(harness, &Vec::from_iter(restored.iter().copied().filter(|index| !majority.contains(index))))?;
+    let chain_id = harness.devnet.get_genesis().compute_chain_id();
+    for height in 1..=harness.wait_for_halt(None)?.height {
+        let client = harness.get_client(intact[0]).with_min_height(height);
+        harness.read_from_node(&client, async |client| client.get_block_transactions(&chain_id, height).await)?;
+    }
+    kill_nodes(harness, &majority)?;
     kill_nodes(harness, &intact)?;
 
     for &node_index in &restored {

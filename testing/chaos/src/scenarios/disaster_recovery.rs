@@ -10,6 +10,7 @@ use anyhow::{Context, Result, ensure};
 use qledger_archive::{ArchiveConfig, BlockSource};
 use qledger_node::backup::create_backup;
 use qledger_schema::Outcome;
+use qledger_storage::Archive;
 use qledger_types::{Height, Parameters};
 
 use super::outage::{Restart, convert_to_ms, erase_disk, kill_nodes};
@@ -71,15 +72,26 @@ fn run(harness: &mut Harness, case: &str) -> Result<()> {
         harness.wait_for_blocks(BACKUP_INTERVAL_BLOCKS.min(64 / nodes.len() as u64))?;
     }
     let stale_height = harness.get_height();
-    harness.wait_until("the store has later blocks than every backup", harness.scale_timeout(120), |_| {
-        Ok(source.find_last_height()?.filter(|height| *height > stale_height))
-    })?;
+    let archived_height =
+        harness.wait_until("the store has later blocks than every backup", harness.scale_timeout(120), |_| {
+            Ok(source.find_last_height()?.filter(|height| *height > stale_height))
+        })?;
     let mut procedures = Vec::from_iter(PROCEDURES.into_iter().cycle().take(nodes.len()));
     if case == BACKUP_NEWEST {
         let node_index = nodes.len() - 1;
         harness.wait_for_blocks(BACKUP_INTERVAL_BLOCKS)?;
-        (backups[node_index], procedures[node_index]) =
-            (back_up_node(harness, node_index)?, Procedure::BackupAndArchive);
+        // A node that lags stores a block before its transactions, and this backup becomes their only copy.
+        let backup = harness.wait_until("a backup has all transactions", harness.scale_timeout(120), |harness| {
+            let backup = back_up_node(harness, node_index)?;
+            let archive = Archive::open(&backup.path, harness.devnet.get_genesis().compute_chain_id())?;
+            for height in archived_height + 1..=backup.height {
+                if archive.read_block_batches(height)?.is_none() {
+                    return Ok(None);
+                }
+            }
+            Ok(Some(backup))
+        })?;
+        (backups[node_index], procedures[node_index]) = (backup, Procedure::BackupAndArchive);
     }
     harness.wait_for_blocks(LOST_BLOCK_COUNT)?;
 

@@ -8,10 +8,12 @@ use qledger_bugs::{Bug, Symptom};
 use qledger_schema::{HaltCause, HaltReport, ResultReport};
 use qledger_types::{Hash, Height};
 
-use crate::harness::{Harness, find_highest_height};
+use crate::harness::{Harness, find_highest_height, get_unix_time_ms};
 
 /// Blocks after the backlog is normal again, within which the last transactions of the halt settle.
 const DRAIN_MARGIN_BLOCK_COUNT: u64 = 3;
+/// From a transaction's creation until a proposer can include it.
+const INCLUSION_MARGIN_MS: u64 = 1000;
 
 pub struct Halt {
     /// The last finalized height.
@@ -95,6 +97,19 @@ fn shows_symptom(report: &HaltReport, correct: &BTreeSet<usize>, symptom: Sympto
     !others.is_empty() && others.iter().all(matches_symptom)
 }
 
+/// A block that takes over 2 s leaves more than the normal backlog, also if it has included all earlier transactions.
+/// Only a block from `resumed_ms` on shows that the backlog of the halt is included.
+fn is_backlog_drained(harness: &Harness, resumed_ms: u64) -> bool {
+    let history = harness.history.lock();
+    let block_time_ms = history.nodes.iter().filter_map(|node| Some(node.get_serving_status()?.block_time_ms)).max();
+    let has_no_earlier_backlog = block_time_ms.filter(|time_ms| *time_ms >= resumed_ms).is_some_and(|time_ms| {
+        let duration_ms = get_unix_time_ms().saturating_sub(time_ms) + INCLUSION_MARGIN_MS;
+        history.get_backlog_count() <= harness.rate * duration_ms / 1000
+    });
+    drop(history);
+    has_no_earlier_backlog || harness.load.is_backlog_normal()
+}
+
 impl Halt {
     /// Fails if a block is finalized within `duration`.
     pub fn check_for_duration(&self, harness: &mut Harness, duration: Duration) -> Result<()> {
@@ -147,15 +162,16 @@ impl Halt {
         repair(harness)?;
         harness.wait_for_height(self.height + 1)?;
         let resumed_at = harness.history.lock().find_observation_time(self.height + 1).context("no next block")?;
-        let resume_time = resumed_at - repaired_at;
+        let (resume_time, resumed_ms) = (resumed_at - repaired_at, get_unix_time_ms());
         harness.log(format!("RESUMED: height {} is finalized after {resume_time:.2?}", self.height + 1));
         if is_backlog_kept || !self.later_block_hashes.is_empty() {
             self.check_next_block(harness)?;
         }
 
         let timeout = harness.scale_timeout(30) + Duration::from_micros(50 * backlog_count);
-        harness
-            .wait_until("the backlog drains", timeout, |harness| Ok(harness.load.is_backlog_normal().then_some(())))?;
+        harness.wait_until("the backlog drains", timeout, |harness| {
+            Ok(is_backlog_drained(harness, resumed_ms).then_some(()))
+        })?;
         harness.wait_for_blocks(DRAIN_MARGIN_BLOCK_COUNT)?;
         let resend_height = harness.get_height();
         harness.settle_load()?;
