@@ -158,6 +158,6 @@ pub fn assign_signer(node: &Node, min_silence_ms: Option<u64>, skips_checks: boo
             readiness => break readiness.map(|()| state).context("the spare is not ready, so nothing changed")?,
         }
     };
-    signer.request_assignment(&state)?;
+    signer.request_assignment(&state).context("the signer did not confirm the assignment")?;
     apply_role(node, signer).map(|()| true)
 }

@@ -27,7 +27,7 @@ const TIMEOUTS: ClientTimeouts =
 pub(super) struct ClientTimeouts {
     /// The replica can wait this long for a batch signature, once per outage.
     pub key: Duration,
-    /// Includes a sync of the signing record.
+    /// Includes a sync of the signing record or of the assignment.
     pub consensus: Duration,
     /// After this long without a heartbeat's reply, the node gives up the validator key.
     pub loss: Duration,
@@ -138,7 +138,9 @@ impl RemoteSigner {
         stream: &mut Option<BlockingClientStream>,
         request: &KeyRequest,
     ) -> Result<T> {
-        let reply: Result<Result<T, String>> = exchange_frames(stream, request, self.timeouts.key);
+        let needs_sync = matches!(request, KeyRequest::Assign { .. });
+        let timeout = if needs_sync { self.timeouts.consensus } else { self.timeouts.key };
+        let reply: Result<Result<T, String>> = exchange_frames(stream, request, timeout);
         self.is_connected.store(reply.is_ok(), Ordering::Relaxed);
         reply?.map_err(|reason| anyhow!("the signer refused: {reason}"))
     }

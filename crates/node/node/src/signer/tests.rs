@@ -212,6 +212,16 @@ fn test_bug_3251_handshake_has_one_deadline_for_all_reads() {
     client.join().unwrap();
 }
 
+/// Completes the signer's side of a handshake.
+fn accept_client(listener: &std::net::TcpListener) -> impl std::io::Read + Write {
+    let tls = qledger_network::Tls::new(Arc::new(derive_validator_key(0))).unwrap();
+    let (mut stream, _) = tls.accept_blocking_connection(listener.accept().unwrap().0, TIMEOUT).unwrap();
+    wire::read_frame::<wire::Hello>(&mut stream).unwrap();
+    wire::write_frame(&mut stream, &Ok::<(), String>(())).unwrap();
+    wire::write_frame(&mut stream, &wire::WIRE_VERSION).unwrap();
+    stream
+}
+
 #[test]
 fn test_bug_3240_request_has_one_deadline_for_all_reads() {
     let (config, chain_id, _directory) = start_server();
@@ -221,11 +231,7 @@ fn test_bug_3240_request_has_one_deadline_for_all_reads() {
     signer.timeouts.consensus = Duration::from_millis(500);
     let client = std::thread::spawn(move || signer.send_request(&Request::Start).unwrap_err());
 
-    let tls = qledger_network::Tls::new(Arc::new(derive_validator_key(0))).unwrap();
-    let (mut stream, _) = tls.accept_blocking_connection(listener.accept().unwrap().0, TIMEOUT).unwrap();
-    wire::read_frame::<wire::Hello>(&mut stream).unwrap();
-    wire::write_frame(&mut stream, &Ok::<(), String>(())).unwrap();
-    wire::write_frame(&mut stream, &wire::WIRE_VERSION).unwrap();
+    let mut stream = accept_client(&listener);
     // A frame of 1,024 bytes would take 51 s. Like a signal, each byte starts a socket's own timeout again.
     let is_frame_complete = 1024u32.to_le_bytes().iter().chain(&[0; 1023]).all(|&byte| {
         std::thread::sleep(Duration::from_millis(50));
@@ -233,4 +239,29 @@ fn test_bug_3240_request_has_one_deadline_for_all_reads() {
     });
     assert!(!is_frame_complete, "the client has waited for the whole frame");
     client.join().unwrap();
+}
+
+#[test]
+fn test_bug_3410_assignment_may_take_longer_than_a_signature() {
+    let (config, chain_id, _directory) = start_server();
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let config = RemoteSignerConfig { address: listener.local_addr().unwrap().to_string(), ..config };
+    let mut signer = build_client(&config, chain_id);
+    let assignment =
+        super::assignment::Assignment { client_key: signer.client_key.get_public_key(), number: 1, program: None };
+    let state = wire::SignerState { assignment, height: 1, silence_ms: 0, isolation_ms: 0 };
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            let mut stream = accept_client(&listener);
+            // The heartbeat, and the assignment with a slow sync.
+            for delay_ms in [0, 200] {
+                wire::read_frame::<wire::KeyRequest>(&mut stream).unwrap();
+                std::thread::sleep(Duration::from_millis(delay_ms));
+                wire::write_frame(&mut stream, &Ok::<_, String>(state.clone())).unwrap();
+            }
+        });
+        signer.send_heartbeat(NodeReport::default()).unwrap();
+        signer.timeouts.key = Duration::ZERO;
+        signer.request_assignment(&state).unwrap();
+    });
 }
