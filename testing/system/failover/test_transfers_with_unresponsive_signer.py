@@ -56,6 +56,7 @@ def test_transfers_accepted_with_a_paused_signer_settle():
 
 
 @pytest.mark.bug(3241)
+@pytest.mark.timed
 def test_transfers_accepted_with_a_paused_signer_settle_beside_slow_peers():
     """A peer refuses forwards for 5 s after a sync of over 0.1 s (C27)."""
     with Cluster() as cluster:

@@ -25,9 +25,7 @@ impl Interceptor for VoteObserver {
             _ => None,
         });
         if let Some((Effect::Send { .. }, height)) = first_vote {
-            // One write, so that no line of another thread splits it.
-            let line = format!("{VOTE_COLLECTED_MESSAGE}{height}\n");
-            eprint!("{line}");
+            eprintln!("{VOTE_COLLECTED_MESSAGE}{height}");
         }
         effects
     }

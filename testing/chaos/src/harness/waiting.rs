@@ -50,6 +50,27 @@ impl Harness {
         }
     }
 
+    /// Waits for an event in a validator's turn as the proposer. Turns follow the height (C5), so the limit is the number
+    /// of block intervals in `base_seconds`.
+    pub fn wait_for_turn(
+        &mut self,
+        condition: &str,
+        base_seconds: u64,
+        has_occurred: impl Fn() -> Result<bool>,
+    ) -> Result<()> {
+        let timeout = self.scale_timeout(base_seconds);
+        let interval_ms = u64::from(self.devnet.get_genesis().parameters.block_interval_ms);
+        let last_height = self.get_height() + timeout.as_millis() as u64 / interval_ms;
+        while !has_occurred()? {
+            let height = self.get_height();
+            ensure!(height < last_height, "height {height} is finalized, expected that {condition} before it");
+            self.wait_until(condition, timeout, |harness| {
+                Ok((harness.get_height() > height || has_occurred()?).then_some(()))
+            })?;
+        }
+        Ok(())
+    }
+
     /// Waits for `duration`, and calls `check` throughout.
     pub fn wait_while_checking(
         &mut self,

@@ -62,21 +62,20 @@ pub fn run_relayed_attack(harness: &mut Harness, timing: Timing, omits_evidence:
 
     let action = Action::Transfer { to: 1, amount: SIGNAL_AMOUNT };
     harness.load.submit_bodies(vec![TransactionBody::new(0, derive_public_key(0), action, Reference::ZERO, 0)], 0);
-    let attack = harness.wait_until("a Byzantine proposer sends two blocks", harness.scale_timeout(90), |harness| {
+    let layout = harness.devnet.get_layout().clone();
+    let find_attack = || -> Result<Option<Attack>> {
         for &node_index in &byzantine {
-            for record in list_records(harness, node_index)? {
+            for record in read_records(&layout.get_node_directory(node_index))? {
                 if let EquivocationRecord::Proposals { height, block_hashes, reveal_height } = record {
-                    return Ok(Some(Attack {
-                        height,
-                        proposer: node_index as ValidatorId,
-                        block_hashes,
-                        reveal_height,
-                    }));
+                    let proposer = node_index as ValidatorId;
+                    return Ok(Some(Attack { height, proposer, block_hashes, reveal_height }));
                 }
             }
         }
         Ok(None)
-    })?;
+    };
+    harness.wait_for_turn("a Byzantine proposer sends two blocks", 90, || Ok(find_attack()?.is_some()))?;
+    let attack = find_attack()?.context("the record of the attack is gone")?;
     let Attack { height, proposer, block_hashes: [first, second], reveal_height } = attack;
     harness.log(format!("height {height}: validator {proposer} proposed both {first:.8} and {second:.8}"));
     if reveal_height > height {

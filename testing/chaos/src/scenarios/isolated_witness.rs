@@ -43,7 +43,7 @@ fn run(harness: &mut Harness, _: &str) -> Result<()> {
     let log = LogReader::new(harness, witness);
     harness.start_network()?;
     std::fs::write(signal_path, [])?;
-    log.wait_for_text(harness, SECOND_PROPOSAL_MESSAGE)?;
+    harness.wait_for_turn("the witness has a second proposal", 60, || log.contains_text(SECOND_PROPOSAL_MESSAGE))?;
     harness.log(format!("node {witness} has a second proposal of validator {offender}, and is cut off"));
     harness.wait_while_checking(ISOLATION_DURATION, |_| Ok(()))?;
     kill_nodes(harness, &[witness])?;

@@ -82,8 +82,7 @@ fn lose_power_at_lock(harness: &mut Harness, all_nodes: &[usize], plan: &PowerLo
     for _ in 0..MAX_TRIGGER_ATTEMPTS {
         let logs = start_nodes(harness, all_nodes, Some(plan.clone()))?;
         let count_stopped = || logs.iter().filter(|log| log.contains_text(POWER_LOST_MESSAGE).unwrap_or(false)).count();
-        harness
-            .wait_until("a node loses power", harness.scale_timeout(60), |_| Ok((count_stopped() > 0).then_some(())))?;
+        harness.wait_for_turn("a node loses power", 60, || Ok(count_stopped() > 0))?;
         let deadline = Instant::now() + harness.scale_timeout(15);
         harness.wait_until("the other nodes lose power", harness.scale_timeout(60), |_| {
             Ok((count_stopped() == logs.len() || Instant::now() >= deadline).then_some(()))
