@@ -10,6 +10,10 @@ use qledger_types::{Action, ChainVerifier, Evidence, Hash, Height, Reference, Tr
 use crate::byzantine::{Behavior, Equivocation, EquivocationRecord, SIGNAL_AMOUNT, Timing, read_records};
 use crate::harness::Harness;
 
+/// Evidence jails the proposer, so the attack has one round. With the default timeout, a delay of 100 ms ends that round
+/// before both sides have voted (C15), and the fault does not occur.
+const ROUND_TIMEOUT_MS: u64 = 8000;
+
 /// Two blocks that one proposer signed for round 0 of `height`.
 pub struct Attack {
     pub height: Height,
@@ -49,27 +53,29 @@ pub fn run_relayed_attack(harness: &mut Harness, timing: Timing, omits_evidence:
         omits_evidence,
     });
     byzantine.iter().try_for_each(|&node_index| harness.set_behavior(node_index, Some(&behavior)))?;
+    harness.edit_all_configs(|config| {
+        (config.replica.base_timeout_ms, config.replica.max_timeout_ms) = (ROUND_TIMEOUT_MS, ROUND_TIMEOUT_MS);
+    })?;
     let percent = harness.compute_stake_percent(byzantine.iter().copied());
     harness.log(format!("validators with {percent:.0}% of the stake are Byzantine"));
     harness.start_network()?;
 
     let action = Action::Transfer { to: 1, amount: SIGNAL_AMOUNT };
     harness.load.submit_bodies(vec![TransactionBody::new(0, derive_public_key(0), action, Reference::ZERO, 0)], 0);
-    let attack = harness.wait_until("a Byzantine proposer sends two blocks", harness.scale_timeout(90), |harness| {
+    let layout = harness.devnet.get_layout().clone();
+    let find_attack = || -> Result<Option<Attack>> {
         for &node_index in &byzantine {
-            for record in list_records(harness, node_index)? {
+            for record in read_records(&layout.get_node_directory(node_index))? {
                 if let EquivocationRecord::Proposals { height, block_hashes, reveal_height } = record {
-                    return Ok(Some(Attack {
-                        height,
-                        proposer: node_index as ValidatorId,
-                        block_hashes,
-                        reveal_height,
-                    }));
+                    let proposer = node_index as ValidatorId;
+                    return Ok(Some(Attack { height, proposer, block_hashes, reveal_height }));
                 }
             }
         }
         Ok(None)
-    })?;
+    };
+    harness.wait_for_turn("a Byzantine proposer sends two blocks", 90, || Ok(find_attack()?.is_some()))?;
+    let attack = find_attack()?.context("the record of the attack is gone")?;
     let Attack { height, proposer, block_hashes: [first, second], reveal_height } = attack;
     harness.log(format!("height {height}: validator {proposer} proposed both {first:.8} and {second:.8}"));
     if reveal_height > height {
