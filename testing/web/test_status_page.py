@@ -290,13 +290,17 @@ def test_amounts_stay_on_one_line_at_390_pixels(page: Page, devnet: Devnet) -> N
     page.set_viewport_size({"width": 390, "height": 800})
     page.goto(devnet.urls[0])
     submit_lookup(page, "31")
-    count_lines = """cell => {
-        const range = document.createRange();
-        range.selectNodeContents(cell);
-        return range.getClientRects().length;
-    }"""
+    # The page replaces the result every second, so one call must both find and measure the cells.
+    count_lines = """amount => [...document.querySelectorAll("#lookup-result td")]
+        .filter(cell => cell.textContent.includes(amount))
+        .map(cell => {
+            const range = document.createRange();
+            range.selectNodeContents(cell);
+            return range.getClientRects().length;
+        })"""
     for amount in ("+987,654,321", "1,987,654,321"):
-        assert page.locator("#lookup-result td", has_text=amount).evaluate(count_lines) == 1
+        expect(page.locator("#lookup-result td", has_text=amount)).to_be_visible()
+        assert page.evaluate(count_lines, amount) == [1]
     assert page.evaluate("() => document.documentElement.scrollWidth") <= 390
 
 

@@ -132,6 +132,8 @@ def test_batches_of_the_only_holder_settle_after_rotations(
     procedure: str, rotation_count: int, has_resends: bool
 ) -> None:
     with Cluster(interval_ms=50) as cluster:
+        # OWNER must receive the rotations, and cannot reconnect without its uplink.
+        cluster.configure_nodes({"network.limits.silence_timeout_ms": 3_600_000})
         transfers = store_transfers_only_at_owner(cluster, uplink_failure := threading.Event())
         if procedure == "stopped":
             cluster.stop_processes(OWNER)

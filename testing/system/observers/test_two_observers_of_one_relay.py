@@ -28,6 +28,7 @@ def count_refused_reads(cluster, reader_count):
 
 
 @pytest.mark.bug(977)
+@pytest.mark.timed
 @pytest.mark.parametrize("reader_count", [2, 1])
 def test_observers_of_one_relay_answer_consecutive_reads(reader_count):
     with Cluster() as cluster:

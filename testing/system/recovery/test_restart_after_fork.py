@@ -218,6 +218,7 @@ def test_manifest_that_was_not_needed_reverts_no_later_block() -> None:
         path = propose_manifest(cluster)
         approve_manifest(cluster, path)
         cluster.wait_for_blocks(0, 3)
+        cluster.wait_for_blocks(3, 3)
         result = apply_manifest(cluster, path, 0)
         assert (result.returncode, "which it does not name" in result.stderr) == (1, True)
         cluster.stop_processes(3)

@@ -84,12 +84,17 @@ impl Availability {
         voters
     }
 
+    /// A halt with such a quorum is only a delay, and the chain resumes by itself.
+    fn has_agreeing_quorum(&self, model: &VoterModel) -> bool {
+        self.prevoters.len() <= 1 && self.validators.as_ref().is_some_and(|ids| model.can_form_quorum(ids))
+    }
+
     /// Also true before a node reports the halt, if no result can get a quorum. A validator that is unavailable to this
     /// node counts as undecided, because its votes may reach the others.
     fn has_stopped(&self, model: &VoterModel) -> bool {
         let undecided = &list_active_ids(model.recorded) - &self.prevoters.iter().flatten().copied().collect();
         let can_finalize = |ids: &Vec<_>| model.can_form_quorum(&undecided.iter().chain(ids).copied().collect());
-        self.is_halted
+        (self.is_halted && !self.has_agreeing_quorum(model))
             || !model.is_quorum_possible()
             || (self.prevoters.len() > 1 && !self.prevoters.iter().any(can_finalize))
     }

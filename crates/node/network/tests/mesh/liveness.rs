@@ -73,6 +73,7 @@ async fn connect_through_proxy(limits: Limits) -> (Node, Node, Proxy) {
 
 #[tokio::test]
 async fn a_stopped_peer_is_reported_at_once_and_redialed_when_it_returns() {
+    let total_meter = LagMeter::start();
     // An address of its own, so that no other test's socket takes the port while the peer is down.
     let peer = Node::spawn(Config { listen_address: ([127, 0, 77, 1], 0).into(), ..build_config(1) });
     let node = Node::spawn(build_config(0));
@@ -83,10 +84,11 @@ async fn a_stopped_peer_is_reported_at_once_and_redialed_when_it_returns() {
     assert!(detection_time < Duration::from_millis(500) + meter.read_lag().await, "{detection_time:?}");
     sleep_ms(1500).await;
     let peer = Node::spawn(Config { listen_address: peer.network.get_local_address(), ..build_config(1) });
-    let meter = LagMeter::start();
     let reconnection_time = wait_for_session(&node, &peer).await;
     println!("detection {detection_time:?}, reconnection {reconnection_time:?}");
-    assert!(reconnection_time < Duration::from_secs(1) + meter.read_lag().await, "{reconnection_time:?}");
+    // The backoff cap grows by 8 times the lag, also that from before the peer's return (N10).
+    let limit = Duration::from_secs(1) + 9 * total_meter.read_lag().await;
+    assert!(reconnection_time < limit, "{reconnection_time:?}, limit {limit:?}");
 }
 
 #[tokio::test]
