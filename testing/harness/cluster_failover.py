@@ -29,6 +29,8 @@ class NodePair:
 
     def start_spare(self) -> None:
         self.cluster.start_nodes(self.spare)
+        # A spare may be a few blocks behind, so on a new chain it can be ready without any.
+        self.cluster.wait_for_height(1, self.spare)
         self.wait_until_spare(self.spare)
 
     def wait_until_spare(self, index: int) -> None:

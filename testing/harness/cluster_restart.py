@@ -117,10 +117,20 @@ def restart_chain(
 ) -> Path:
     """Propose from `nodes`, by default all that run, approve, apply at the first one, and wait until they follow."""
     nodes = list_running(cluster) if nodes is None else nodes
-    path = propose_manifest(cluster, *options, nodes=nodes, discards_heads=discards_heads)
-    approve_manifest(cluster, path)
-    if (result := apply_manifest(cluster, path, nodes[0])).returncode != 0:
+
+    def try_manifest() -> Path | None:
+        """Return None if the first node is still catching up, and so has a head that the manifest cannot name."""
+        former_head = get_head(cluster, nodes[0])
+        path = propose_manifest(cluster, *options, nodes=nodes, discards_heads=discards_heads)
+        approve_manifest(cluster, path)
+        if (result := apply_manifest(cluster, path, nodes[0])).returncode == 0:
+            return path
+        if "which it does not name" in result.stderr and get_head(cluster, nodes[0]) != former_head:
+            return None
         raise RuntimeError(f"expected node {nodes[0]} to adopt the manifest, got {result}")
+
+    path = wait_for_value(try_manifest)
+    assert path
     wait_for_incarnation(cluster, path, *nodes)
     return path
 

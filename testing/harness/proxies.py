@@ -13,6 +13,8 @@ from cluster import Cluster, Response, send_request
 
 LOOKUP_PATH, SUBMISSION_PATH = "/v1/payments/lookup", "/v1/transactions"
 ORDER_LOOKUP_PATH, SLOT_LOOKUP_PATH = "/v1/orders/lookup", "/v1/slots/lookup"
+# As on Ethernet. A health probe waits behind one segment of each other connection of a `SharedLink`.
+SEGMENT_BYTES = 1460
 
 RequestHandler = Callable[[str, bytes, Callable[[int], Response]], tuple[int, bytes] | Iterator[bytes] | None]
 
@@ -116,6 +118,8 @@ class SharedLink:
     def __init__(self, bytes_per_second: float, *, limits_responses: bool) -> None:
         self._bytes_per_second, self._limits_responses = bytes_per_second, limits_responses
         self._lock, self._next_send_time = threading.Lock(), 0.0
+        # How late the latest segment was. A stall of this process must not lower the link's rate.
+        self._lag_s = 0.0
 
     def start_proxy(self, cluster: Cluster, index: int) -> str:
         """Return the URL of a proxy for node `index`."""
@@ -133,7 +137,7 @@ class SharedLink:
 
     def _copy_bytes(self, source: socket.socket, target: socket.socket, is_limited: bool) -> None:
         with suppress(OSError):
-            while data := source.recv(8192):
+            while data := source.recv(SEGMENT_BYTES):
                 if is_limited:
                     self._wait_for_transfer(len(data))
                 target.sendall(data)
@@ -141,7 +145,7 @@ class SharedLink:
 
     def _wait_for_transfer(self, byte_count: int) -> None:
         with self._lock:
-            start_time = max(self._next_send_time, time.monotonic() - 0.02)
-            self._next_send_time = start_time + byte_count / self._bytes_per_second
-            delay_s = self._next_send_time - time.monotonic()
-        time.sleep(max(0, delay_s))
+            start_time = max(self._next_send_time, time.monotonic() - self._lag_s - 0.02)
+            end_time = self._next_send_time = start_time + byte_count / self._bytes_per_second
+        time.sleep(max(0, end_time - time.monotonic()))
+        self._lag_s = time.monotonic() - end_time
