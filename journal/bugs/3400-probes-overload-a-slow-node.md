@@ -14,7 +14,7 @@ The proxy still serves the abandoned ones. Once it is slower than the probes arr
 | 93% | Failed after 341 s. The same command submitted nothing in all four attempts, and an earlier case timed out too | 45 s |
 
 **Fix** (K9). Neither library probes its only listed node, because the request can go nowhere else. With several nodes the probes remain. A real node answers one from memory, so only a slow proxy in front of every node could repeat this.
-The test's last timeout is now that of every other set-up step, and its message counts the requests.
+The failed step's last timeout is now that of every other set-up step, and its message counts the requests.
 
 **Wrong guesses.** Twenty runs with stalls of all processes passed, because the clients then slow down with the proxy. The first suspect was [bug 3401](3401-lagging-node-causes-a-refusal.md), which is real, but would have failed an earlier case.
 

@@ -44,7 +44,7 @@ from qledger.proofs import PENDING
 SEED = 33
 # Bounds the seeded request indexes, and those for a pending order, which a client polls for until its timeout.
 REQUEST_COUNT = 8
-TIMEOUTS_S = 1, 4, 16, 60, SETUP_TIMEOUT_S
+TIMEOUTS_S = 1, 4, 16, 60
 ISSUER, MEMBER_ACCOUNT = 3, 4
 # In the response to a submission (docs/reference/api.md).
 FIRST_RESULT_OFFSET, REFUSED_RESULT = 56, 5
@@ -183,7 +183,7 @@ class RepeatedOrder:
     def capture_submission(self) -> bytes:
         """Sign the order through a proxy that forwards no submission."""
         with closing(ProxyNode(self.order.devnet.urls[0], failing_path=SUBMISSION_PATH)) as proxy:
-            for timeout_s in TIMEOUTS_S:
+            for timeout_s in *TIMEOUTS_S, SETUP_TIMEOUT_S:
                 directory = self.copy_inputs(f"first-{timeout_s}")
                 outcome = run_path(self.order, self.case.first_path or self.case.path, directory, proxy, timeout_s)
                 assert outcome == "unknown", self.case

@@ -157,3 +157,18 @@ fn constants_satisfy_their_definitions() {
     assert_eq!(multiply_integers(D, [121_666, 0, 0, 0, 0]), negate_value(121_665));
     assert_eq!(multiply_integers(TWO_D, HALF), join_words(D));
 }
+
+/// Every product of these words is a rounding tie near 2^100, so column 0 reaches its bounds of ±124.5 * 2^50.
+#[cfg(target_arch = "x86_64")]
+#[test]
+fn floating_products_are_exact_at_the_column_bounds() {
+    let Some(backend) = Avx2::detect_support() else { return };
+    let format = WordFormat::Float { start: -1 << 50, end: (1 << 50) + (1 << 15) };
+    let load_factor = |word| Factor(backend, [backend.broadcast_word(format.encode_word(word)); 5]);
+    let word = (1 << 50) - (1 << 25);
+    for (left, right) in [(word, word), (word, -word)].map(|(left, right)| (load_factor(left), load_factor(right))) {
+        let [left_value, right_value] = [left, right].map(|factor| read_values(backend, factor.1, format)[0]);
+        let product = read_values(backend, (left * right).1, WordFormat::Unsigned { end: 1 << 58 })[0];
+        assert_eq!(product, left_value.mul_mod_vartime(&right_value, &MODULUS));
+    }
+}

@@ -82,3 +82,20 @@ fn ifma_operations_match_big_integers() {
         check_operations::<Radix51>();
     }
 }
+
+/// The operands' limbs are ±(2^50 - 2^25). Every product is a rounding tie, so column 0 reaches ±124.5 * 2^50.
+#[test]
+fn floating_products_are_exact_at_the_column_bounds() {
+    if !is_backend_supported("avx2") {
+        return;
+    }
+    let (limb, mut positive) = ((1 << 50) - (1 << 25), FloatingRadix51::<Avx2>::create_zero());
+    let mut negative = positive;
+    for index in 0..5 {
+        positive.as_limbs_mut()[index] = Avx2::broadcast(limb);
+        negative.as_limbs_mut()[index] = Avx2::broadcast(FloatingRadix51::<Avx2>::get_modulus_limb(index) - limb);
+    }
+    for other in [positive, negative] {
+        assert_reduced_value(&positive.multiply(&other), |lane| get_value(&positive, lane) * get_value(&other, lane));
+    }
+}
