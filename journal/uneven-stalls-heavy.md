@@ -16,6 +16,7 @@ Model-written. All counts are measured.
 | Heavy | 1 s | 117 | `lost-batches --case every-copy` |
 | Timed | 1 s | 31 | None |
 | Chaos scenarios of the heavy group, except those of the next table's first two rows and `disaster-recovery` | 1 s | 90 | None |
+| Timed, with every repair | 0.5 s | 32 | None |
 
 Each run had the repairs that existed by then.
 
