@@ -11,7 +11,7 @@ Model-written. All counts are measured on 7 cores, from 794929cc. The host itsel
 | The whole light group, with some tests twice | 1,504 | 5 |
 | The files that mention a swap | 205 | 2 |
 | Failover and slow links | 44 | 1, a repetition |
-| Consensus, monitoring, observers, governance, executors, light client, audit and most of payments | over 340 | 0 |
+| Consensus, monitoring, observers, governance, executors, light client, audit and payments | 351 | 0 |
 | 19 Rust test programs, of the command, node, API, mesh, sync, archive, executors and clients | 556 | 2 |
 | No stalls, but node 0's block syncs take 0.6 block intervals: eight directories of `testing/system` | 436 | 1 |
 
