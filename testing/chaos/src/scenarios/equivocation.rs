@@ -39,6 +39,9 @@ pub fn run_attack(harness: &mut Harness, timing: Timing, omits_evidence: bool) -
         for node_index in (0..harness.devnet.count_nodes()).filter(|index| !byzantine.contains(index)) {
             harness.set_behavior(node_index, Some(&relay_loss))?;
         }
+        harness.edit_all_configs(|config| {
+            (config.replica.base_timeout_ms, config.replica.max_timeout_ms) = (ROUND_TIMEOUT_MS, ROUND_TIMEOUT_MS);
+        })?;
     }
     run_relayed_attack(harness, timing, omits_evidence)
 }
@@ -53,9 +56,6 @@ pub fn run_relayed_attack(harness: &mut Harness, timing: Timing, omits_evidence:
         omits_evidence,
     });
     byzantine.iter().try_for_each(|&node_index| harness.set_behavior(node_index, Some(&behavior)))?;
-    harness.edit_all_configs(|config| {
-        (config.replica.base_timeout_ms, config.replica.max_timeout_ms) = (ROUND_TIMEOUT_MS, ROUND_TIMEOUT_MS);
-    })?;
     let percent = harness.compute_stake_percent(byzantine.iter().copied());
     harness.log(format!("validators with {percent:.0}% of the stake are Byzantine"));
     harness.start_network()?;
