@@ -23,6 +23,7 @@ a receiving node that lies or lacks the first block, a retry that waits half a l
 Refusing on a pruned node instead would stop every payment with the caller's own reference there.
 
 **Tests.** Those of bug 3330 in `testing/system/payments/test_repeat_with_changed_options.py`, and `test_bug_3330_*` in `crates/cli/tests/operations/exactly_once.rs`.
+The first file has an expected failure for a node that lacks the first block.
 
 **Cost.** An order with a generated reference costs one comparison. Any other probes one filter for each index run on the node's disk, so that cost grows with the local history. While the index lags, the node answers such a request with 503.
 A repeat takes a second signature and one block for its cancel.

@@ -1,5 +1,6 @@
 """A repeated command pays nothing again if its `--created-at` or `--from` differs."""
 
+import re
 import uuid
 from collections.abc import Iterator
 from datetime import UTC, datetime, timedelta
@@ -11,6 +12,7 @@ from cluster_clients import (
     create_client,
     create_genesis_sender,
     format_current_time,
+    settle_transactions,
     submit_transactions,
     wait_for_expiry,
 )
@@ -19,6 +21,7 @@ from proxies import is_submission, start_http_proxy
 from qledger import Group, Leg, Mismatch, OutcomeUnknown, Payment, Settled, Transfer, generate_reference
 from qledger.actions import CANCEL_KIND
 from qledger.transport import LIST_HEADER
+from regression import check_regression, mark_known_bug
 
 SENDER, RECIPIENT = 2, 3
 TRANSFER = Transfer(RECIPIENT, 9)
@@ -136,9 +139,10 @@ def file_cluster() -> Iterator[Cluster]:
         yield cluster
 
 
-def build_pay_command(cluster: Cluster, batch_id: str, recipient: int = RECIPIENT) -> str:
-    (cluster.directory / f"{batch_id}.csv").write_text(f"id,to,amount\nrow-1,{recipient},10\n")
-    return f"pay {batch_id}.csv --batch-id={batch_id} --created-at={format_current_time()} --total=10 {TIMEOUT_OPTION}"
+def build_pay_command(cluster: Cluster, batch_id: str, recipient: int = RECIPIENT, amount: int = 10) -> str:
+    (cluster.directory / f"{batch_id}.csv").write_text(f"id,to,amount\nrow-1,{recipient},{amount}\n")
+    options = f"--batch-id={batch_id} --created-at={format_current_time()} --total={amount} {TIMEOUT_OPTION}"
+    return f"pay {batch_id}.csv {options}"
 
 
 @pytest.mark.bug(3331)
@@ -166,3 +170,84 @@ def test_batch_id_stays_free_after_a_missing_key_and_for_another_payers_file(fil
     file_cluster.run_command(f"{command_line} --from=4 --key=missing.key", expected_status=3)
     file_cluster.run_command(f"{command_line} --from=2")
     file_cluster.run_command(f"{build_pay_command(file_cluster, 'rent', recipient=6)} --from=4")
+
+
+@pytest.mark.bug(3451)
+def test_file_is_not_paid_until_a_node_shows_the_recipients_statement(file_cluster):
+    cluster, command_line = file_cluster, build_pay_command(file_cluster, "unavailable")
+    cluster.run_command(f"{command_line} --from=2")
+    expected_balance = read_balance(cluster)
+
+    def start_failing_proxy(status, code):
+        response = status, b'{"error": {"code": "%s", "message": "refused by the proxy"}}' % code
+        return start_http_proxy(cluster, lambda path, _, forward: response if "/statement" in path else forward(0))
+
+    def pay_again(nodes, machine):
+        result = cluster.try_command(f"{command_line} --from=4", nodes=nodes, machine=machine)
+        assert (result.returncode, read_balance(cluster)) == (3, expected_balance)
+        return result.stderr
+
+    assert "account 2" in pay_again([start_failing_proxy(503, b"overloaded"), 1], "failover")
+    # The client does not retry this code, so the search fails without a timeout.
+    assert "nothing was sent" in pay_again([start_failing_proxy(400, b"invalid_request")], "single")
+
+
+@pytest.mark.bug(3451)
+@pytest.mark.parametrize("pruned_count", [1, 5])
+def test_pruned_entries_do_not_hide_a_paid_row(file_cluster, pruned_count):
+    cluster, recipient = file_cluster, 8 + pruned_count
+    settle_transactions(
+        cluster, 0, [create_genesis_sender(cluster, 7).sign_transaction(Transfer(recipient, 1)) for _ in range(5)]
+    )
+    command_line = build_pay_command(cluster, f"pruned-{pruned_count}", recipient)
+    cluster.run_command(f"{command_line} --from=2")
+
+    def prune_entries(path, _, forward):
+        if (match := re.search(r"/statement\?.*after_entry=(\d+)", path)) and int(match[1]) < pruned_count:
+            return 410, b'{"error": {"code": "history_unavailable", "message": "pruned by the proxy"}}'
+        return forward(0)
+
+    result = cluster.try_command(
+        f"{command_line} --from=4", nodes=[start_http_proxy(cluster, prune_entries)], machine="b"
+    )
+    assert (result.returncode, "account 2" in result.stderr) == (3, True)
+
+
+@pytest.mark.bug(3452)
+@pytest.mark.parametrize("machine", ["a", "b"])
+def test_cancelled_batch_is_not_paid_after_another_sender_has_paid_it(file_cluster, machine):
+    cluster, command_line = file_cluster, build_pay_command(file_cluster, f"cancelled-{machine}")
+    cluster.try_command(f"{command_line} --from=4 --cancel", machine="b")
+    assert ",cancelled" in (cluster.directory / f"cancelled-{machine}.csv.result.csv").read_text()
+    cluster.run_command(f"{command_line} --from=2")
+    expected = (3, read_balance(cluster))
+    result = cluster.try_command(f"{command_line} --from=4 --retry-rejected", machine=machine)
+    assert (result.returncode, read_balance(cluster)) == expected
+    assert "account 2" in result.stderr
+
+
+@pytest.mark.bug(3457)
+def test_another_payers_file_with_equal_row_ids_and_recipients_is_paid(file_cluster):
+    file_cluster.run_command(f"{build_pay_command(file_cluster, 'tax')} --from=2")
+    file_cluster.run_command(f"{build_pay_command(file_cluster, 'tax', amount=11)} --from=4")
+
+
+@mark_known_bug(3330, is_strict=True)
+def test_retry_pays_once_at_a_node_without_the_first_block():
+    with Cluster("--max-lifetime-ms=5000", interval_ms=50, account_count=16) as cluster:
+        cluster.configure_nodes({"storage.checkpoint_interval": 2, "storage.retain_heights": 64}, 3)
+        cluster.start_network()
+        client, key = create_client(cluster, [0], timeout_s=SETUP_TIMEOUT_S), create_genesis_sender(cluster, SENDER).key
+
+        def settle_reference() -> uuid.UUID | None:
+            payment = Payment(SENDER, reference := uuid.uuid4(), TRANSFER, created_at=datetime.now(UTC))
+            return reference if isinstance(client.send_payment(key, payment), Settled) else None
+
+        reference = wait_for_value(settle_reference)
+        expected_balance = read_balance(cluster)
+        cluster.wait_for_pruning(cluster.get_height(), 3)
+        wait_for_expiry(cluster, 3)
+        retry = Payment(SENDER, reference, TRANSFER, created_at=get_retry_time())
+        outcome = create_client(cluster, [3], "b", timeout_s=SETUP_TIMEOUT_S).send_payment(key, retry)
+        with check_regression():
+            assert (type(outcome), read_balance(cluster)) == (Mismatch, expected_balance)

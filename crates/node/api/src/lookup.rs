@@ -9,6 +9,7 @@ use qledger_types::{
     Height, ORDER_RULE_VERSION, OrderId, PublicKey, Receipt, STATUS_DUPLICATE, TransactionId, TransactionKind,
 };
 
+use crate::access::{Owner, is_party};
 use crate::block_cache::{OrderKey, ReceiptIndex};
 use crate::context::Context;
 use crate::error::ApiResult;
@@ -183,7 +184,16 @@ impl Lookup {
             return Ok(Vec::new());
         }
         // A block rejects the repeat of a settlement that has half of its lifetime left, which gives the client a proof.
-        let recent_ms = self.floor_ms.midpoint(clock_ms.max(self.floor_ms));
+        // This node's floor is stale if it is cut off, so its clock also bounds that time.
+        let lifetime_ms = ledger
+            .get_head()
+            .tip
+            .registry
+            .membership
+            .rules
+            .as_ref()
+            .map_or(0, |rules| u64::from(rules.max_lifetime_ms));
+        let recent_ms = self.floor_ms.max(clock_ms.saturating_sub(lifetime_ms)).midpoint(clock_ms.max(self.floor_ms));
         let indexes =
             indexes.filter(|index| self.is_executable(*index) && !is_dated_by_reference(&self.orders[*index]));
         let settlements = self.find_local_settlements(ledger, indexes.collect())?.into_iter();
@@ -209,8 +219,18 @@ impl Lookup {
         Ok(indexes.into_iter().zip(results).filter_map(|(index, result)| Some((index, result?))).collect())
     }
 
-    /// The extra receipts of O8, each with the index of its order, ascending. Reads the disk.
-    pub fn find_other_receipts(&self, ledger: &Ledger) -> ApiResult<Vec<(usize, LocatedReceipt)>> {
+    /// Whether the order's receipt is a cancel that means "nothing was paid" only after [`Self::find_other_receipts`].
+    pub fn is_unchecked_cancel(&self, index: usize) -> bool {
+        let Ok(OrderOutcome::Executed(own)) = &self.verdicts[index] else { return false };
+        is_cancel(&own.receipt) && own.receipt.status != STATUS_DUPLICATE && !is_dated_by_reference(&self.orders[index])
+    }
+
+    /// The extra receipts of O8 that `owner` may read, each with the index of its order, ascending. Reads the disk.
+    pub fn find_other_receipts(
+        &self,
+        ledger: &Ledger,
+        owner: Option<&Owner>,
+    ) -> ApiResult<Vec<(usize, LocatedReceipt)>> {
         let indexes =
             Vec::from_iter((0..self.orders.len()).filter(|index| needs_other_receipt(&self.verdicts[*index])));
         // A search by reference reads every volume of the archive, which an expired payment file must not wait for.
@@ -218,14 +238,19 @@ impl Lookup {
             && indexes.iter().all(|index| matches!(self.verdicts[*index], Ok(OrderOutcome::Absent { .. })));
         let ledger = if is_expired_list { ledger.get_local_ledger() } else { ledger };
         let mut found = self.find_reference_results(ledger, indexes)?;
-        let may_be_repeated = |index: &usize| match &self.verdicts[*index] {
-            Ok(OrderOutcome::Executed(own)) => is_cancel(&own.receipt) && own.receipt.status != STATUS_DUPLICATE,
-            verdict => *verdict == Err(Refusal::UsedReference),
+        let may_be_repeated = |index: &usize| {
+            self.is_unchecked_cancel(*index)
+                || (self.verdicts[*index] == Err(Refusal::UsedReference)
+                    && !is_dated_by_reference(&self.orders[*index]))
         };
-        let indexes = (0..self.orders.len()).filter(may_be_repeated);
-        let indexes = indexes.filter(|index| !is_dated_by_reference(&self.orders[*index])).collect();
+        let indexes = (0..self.orders.len()).filter(may_be_repeated).collect();
         found.extend(self.find_local_settlements(ledger, indexes)?);
         found.retain(|(_, located)| located.height <= self.height);
+        if let Some(owner) = owner {
+            // PR3 gives a member the result of a foreign sender's order, but no other payment of that sender.
+            let mut sides = owner.check_parties(ledger, found.iter().map(|(_, other)| &other.receipt))?.into_iter();
+            found.retain(|(_, other)| sides.next().is_some_and(|sides| is_party(&other.receipt, sides)));
+        }
         found.sort_unstable_by_key(|(index, _)| *index);
         Ok(found)
     }

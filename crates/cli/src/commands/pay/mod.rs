@@ -128,20 +128,28 @@ fn pay_file(arguments: Arguments) -> Result<ExitCode> {
     let read_ledger = async {
         let recipient_check = other_senders::start_recipient_check(&run);
         run.read_earlier_attempts(&mut progress).await?;
-        if !progress.attempt_times.is_empty() {
+        if progress.count_finished() > 0 {
+            other_senders::store_batch(&run)?;
+        }
+        let is_new = progress.attempt_times.is_empty();
+        if !is_new && !run.may_pay(&progress) {
             recipient_check.abort();
-            return other_senders::store_batch(&run).map(drop);
+            return Ok(Ok(()));
         }
         other_senders::check_stored_batches(&run)?;
-        earlier_release::check_new_batch(&run, &input_path, &batch_id, created_ms).await?;
+        if is_new {
+            earlier_release::check_new_batch(&run, &input_path, &batch_id, created_ms).await?;
+        }
         recipient_check.await?
     };
-    let result = mark_unknown(runtime.block_on(run_until_interrupt(read_ledger)).flatten()).and_then(|()| {
+    let result = mark_unknown(runtime.block_on(run_until_interrupt(read_ledger)).flatten()).and_then(|search_result| {
         // An earlier result file may be another batch's, or call a row rejected that this run pays before it crashes.
         if result_path.is_file() {
             mark_unknown(write_result_file(&result_file, &run, &progress))?;
         }
-        let result = runtime.block_on(run_until_interrupt(run.decide_rows(&mut progress))).flatten();
+        let result = search_result
+            .context("nothing was sent, because no node showed whether another sender has paid this batch")
+            .and_then(|()| runtime.block_on(run_until_interrupt(run.decide_rows(&mut progress))).flatten());
         result.unwrap_or_else(|error| print_progress!("{error:#}"));
         report_results(&result_file, &result_path, &run, &progress)
     });

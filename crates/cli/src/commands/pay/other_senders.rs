@@ -8,7 +8,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail};
 use futures_util::future::join_all;
 use qledger_client::{Client, ClientError, RawClient, RequestKind};
-use qledger_schema::{ReceiptView, StatementEntry};
+use qledger_schema::{ErrorCode, ReceiptView, StatementEntry};
 use qledger_types::{AccountId, PaymentId, Reference};
 use serde::{Deserialize, Serialize};
 use tokio::task::JoinHandle;
@@ -30,16 +30,16 @@ const ADVICE: &str = "To continue that batch, give its senders. To pay its unpai
 #[derive(Serialize, Deserialize)]
 struct StoredBatch {
     senders: BTreeSet<AccountId>,
-    /// The recipients of some rows, by row id in lower case.
-    recipients: BTreeMap<String, AccountId>,
+    /// The recipient and amount of some rows, by row id in lower case.
+    rows: BTreeMap<String, (AccountId, u64)>,
 }
 
 impl StoredBatch {
-    /// A shared sender's batch record decides instead (O10). A correction may have changed some recipients.
+    /// A shared sender's batch record decides instead (O10). A correction may have changed some rows.
     fn is_repeated_by(&self, run: &Run) -> bool {
-        let is_stored = |row: &&PaymentRow| self.recipients.get(&row.id.to_ascii_lowercase()) == Some(&row.to);
+        let is_stored = |row: &&PaymentRow| self.rows.get(&row.id.to_ascii_lowercase()) == Some(&(row.to, row.amount));
         self.senders.is_disjoint(&run.list_senders())
-            && 2 * run.rows.iter().filter(is_stored).count() > self.recipients.len().min(run.rows.len())
+            && 2 * run.rows.iter().filter(is_stored).count() > self.rows.len().min(run.rows.len())
     }
 }
 
@@ -74,8 +74,9 @@ pub fn check_stored_batches(run: &Run) -> Result<()> {
 
 /// Returns the file's path.
 pub fn store_batch(run: &Run) -> Result<PathBuf> {
-    let recipients = sample_rows(run, MAX_STORED_ROWS).map(|row| (row.id.to_ascii_lowercase(), row.to)).collect();
-    let (stored, directory) = (StoredBatch { senders: run.list_senders(), recipients }, get_batch_directory(run)?);
+    let rows =
+        sample_rows(run, MAX_STORED_ROWS).map(|row| (row.id.to_ascii_lowercase(), (row.to, row.amount))).collect();
+    let (stored, directory) = (StoredBatch { senders: run.list_senders(), rows }, get_batch_directory(run)?);
     let path = directory.join(format!("{}.json", stored.senders.first().expect("a batch has a row")));
     let bytes = serde_json::to_vec(&stored)?;
     std::fs::create_dir_all(&directory)
@@ -102,7 +103,8 @@ struct SampledRow {
 }
 
 /// Searches some recipients' statements in the background. The task fails if another sender has paid one of their rows.
-pub fn start_recipient_check(run: &Run) -> JoinHandle<Result<()>> {
+/// Otherwise its value says whether every search was completed.
+pub fn start_recipient_check(run: &Run) -> JoinHandle<Result<Result<(), ClientError>>> {
     let rows = sample_rows(run, MAX_SAMPLED_ROWS).map(|row| SampledRow {
         id: row.id.clone(),
         from: row.from,
@@ -115,40 +117,60 @@ pub fn start_recipient_check(run: &Run) -> JoinHandle<Result<()>> {
     let (client, rows) = (Arc::clone(&run.client), Vec::from_iter(rows));
     tokio::spawn(async move {
         let receipts = join_all(rows.iter().map(|row| find_other_payment(&client, row))).await;
-        match rows.iter().zip(receipts).find_map(|(row, receipt)| Some((&row.id, receipt?))) {
+        match rows.iter().zip(&receipts).find_map(|(row, receipt)| Some((&row.id, receipt.as_ref().ok()?.as_ref()?))) {
             Some((id, ReceiptView { from, height, .. })) => bail!(
                 "account {from} has paid row {id:?} of this batch id, with the same recipient and amount, in block \
                  {height}. {ADVICE}"
             ),
-            None => Ok(()),
+            None => Ok(receipts.into_iter().try_for_each(|receipt| receipt.map(drop))),
         }
     })
 }
 
-/// Only a proved receipt stops the run, so no node can. `None` proves nothing.
-async fn find_other_payment(client: &Client, row: &SampledRow) -> Option<ReceiptView> {
+/// Only a proved receipt refuses the batch, so no node can. `None` proves nothing.
+async fn find_other_payment(client: &Client, row: &SampledRow) -> Result<Option<ReceiptView>, ClientError> {
     let fetch_entries = |node: RawClient| async move {
         match fetch_latest_entries(&node, row.to).await {
-            // As for another member's account. Waiting for every node's refusal would let a stopped node delay the run.
-            Err(error) if error.get_code().is_some() => Ok(Vec::new()),
+            // Every node gives this answer for another member's or a missing account, so no stopped node is awaited.
+            Err(error) if matches!(error.get_code(), Some(ErrorCode::Forbidden | ErrorCode::NotFound)) => {
+                Ok(Vec::new())
+            }
             result => result,
         }
     };
-    let entries = client.get_node_set().run_hedged(RequestKind::Read, fetch_entries).await.ok()?;
+    let entries = client.get_node_set().run_hedged(RequestKind::Read, fetch_entries).await?;
     let is_row = |entry: &&StatementEntry| {
         row.references.contains(&entry.reference)
             && entry.amount.0 == row.amount
             && entry.counterparty != Some(row.from)
     };
-    let entry = entries.iter().find(is_row)?;
-    let id = PaymentId { from: entry.counterparty?, reference: entry.reference };
-    let receipt = client.find_references(&[id]).await.ok()?.pop()??;
-    (receipt.reason.is_none() && (receipt.to, receipt.amount.0) == (Some(row.to), row.amount)).then_some(receipt)
+    let build_id = |entry: &StatementEntry| Some(PaymentId { from: entry.counterparty?, reference: entry.reference });
+    let Some(id) = entries.iter().find(is_row).and_then(build_id) else { return Ok(None) };
+    let receipt = match client.find_references(&[id]).await {
+        // The payer is another member.
+        Err(error) if error.is_forbidden() => None,
+        result => result?.pop().flatten(),
+    };
+    Ok(receipt
+        .filter(|receipt| receipt.reason.is_none() && (receipt.to, receipt.amount.0) == (Some(row.to), row.amount)))
 }
 
-/// The result is unverified.
+/// The result is unverified and unordered. It lacks the entries that the node has pruned.
 async fn fetch_latest_entries(node: &RawClient, account: AccountId) -> Result<Vec<StatementEntry>, ClientError> {
     let view = node.get_account(account, false).await?;
-    let after_entry = view.entry_count.saturating_sub(MAX_RECIPIENT_ENTRIES as u64);
-    Ok(node.with_min_height(view.height).get_statement(account, after_entry, MAX_RECIPIENT_ENTRIES).await?.entries)
+    let (node, mut entries) = (node.with_min_height(view.height), Vec::new());
+    let mut unread = view.entry_count.saturating_sub(MAX_RECIPIENT_ENTRIES as u64)..view.entry_count;
+    let mut after_entry = unread.start;
+    // A binary search for the oldest stored entry, which needs one request if none is pruned.
+    while !unread.is_empty() {
+        match node.get_statement(account, after_entry, (unread.end - after_entry) as usize).await {
+            Err(error) if error.get_code() == Some(ErrorCode::HistoryUnavailable) => unread.start = after_entry + 1,
+            page => {
+                entries.extend(page?.entries);
+                unread.end = after_entry;
+            }
+        }
+        after_entry = unread.start.midpoint(unread.end);
+    }
+    Ok(entries)
 }

@@ -53,7 +53,7 @@ impl Progress {
         (0..self.rows.len()).filter(|index| self.rows[*index].get_open_attempt() == Some(attempt)).collect()
     }
 
-    fn count_finished(&self) -> usize {
+    pub fn count_finished(&self) -> usize {
         self.rows.iter().filter(|row| row.get_open_attempt().is_none()).count()
     }
 }
@@ -61,6 +61,13 @@ impl Progress {
 impl Run {
     pub fn list_senders(&self) -> BTreeSet<AccountId> {
         self.rows.iter().map(|row| row.from).collect()
+    }
+
+    /// Whether [`Self::decide_rows`] may send a payment.
+    pub fn may_pay(&self, progress: &Progress) -> bool {
+        let is_payable =
+            |row: &RowProgress| row.get_open_attempt().is_some() && row.select_request(self.mode) == Request::Pay;
+        progress.rows.iter().any(is_payable)
     }
 
     /// Sends nothing, and needs no key.
@@ -96,7 +103,7 @@ impl Run {
         signers.insert(records.get_lowest_sender());
         let keys = Arc::new(SenderKeys::load_keys(&self.client, &self.key_paths, signers).await?);
         // Only with the keys, so that a mistyped `--from` does not use the batch id up.
-        if progress.attempt_times.is_empty() {
+        if progress.attempt_times.is_empty() || self.may_pay(progress) {
             store_new_batch(self)?;
         }
         if self.mode == Mode::Cancel {

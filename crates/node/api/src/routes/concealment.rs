@@ -115,8 +115,9 @@ impl Owner {
         } = status;
         if let Some(receipt) = receipt {
             let owns_sender = self.conceal_receipt(ledger, receipt, proof.as_mut())?;
-            // The view of a leg lists its sender's other legs.
-            if let Some(view) = view.as_mut().filter(|_| !owns_sender && receipt.kind == TransactionKind::Leg) {
+            // The view of a leg lists its sender's other legs, and that of a duplicate describes the first payment.
+            let has_other_receipts = receipt.kind == TransactionKind::Leg || receipt.defers_to_reference();
+            if let Some(view) = view.as_mut().filter(|_| !owns_sender && has_other_receipts) {
                 *view = PaymentView::new(receipt, None);
             }
         }

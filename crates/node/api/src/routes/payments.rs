@@ -7,7 +7,7 @@ use axum::extract::State;
 use axum::response::Response;
 use axum::{Extension, Json};
 use qledger_schema::{
-    ErrorCode, MAX_PAYMENT_LOOKUPS, OrderEvidence, OrderRecord, PaymentKey, PaymentList, PaymentStatus,
+    ErrorCode, MAX_PAYMENT_LOOKUPS, OrderEvidence, OrderRecord, PaymentKey, PaymentList, PaymentStatus, ReceiptView,
     TransactionState, UnknownReason, decode_records,
 };
 use qledger_storage::{Ledger, LocatedReceipt, OrderOutcome, PaymentRecord};
@@ -85,9 +85,14 @@ pub(super) fn describe_verdict(verdict: &Verdict) -> (TransactionState, Option<U
 }
 
 /// One for each order of `lookup`. Reads the disk.
-pub(super) fn read_evidence(ledger: &Ledger, lookup: &Lookup, with_proof: bool) -> ApiResult<Vec<OrderEvidence>> {
+pub(super) fn read_evidence(
+    ledger: &Ledger,
+    owner: Option<&Owner>,
+    lookup: &Lookup,
+    with_proof: bool,
+) -> ApiResult<Vec<OrderEvidence>> {
     let mut evidence = vec![OrderEvidence::default(); lookup.orders.len()];
-    for (index, other) in lookup.find_other_receipts(ledger)? {
+    for (index, other) in lookup.find_other_receipts(ledger, owner)? {
         evidence[index].other_receipt = Some(build_receipt_view(other));
         evidence[index].other_proof = prove_receipt(ledger, with_proof.then_some(other))?;
     }
@@ -152,7 +157,8 @@ fn read_orders(ledger: &Ledger, orders: Vec<OrderId>, with_proof: bool) -> ApiRe
     let releases = ledger.find_releases(&Vec::from_iter(lookup.verdicts.iter().filter_map(get_own).filter(is_hold)))?;
     let (coverage, mut hold_records) =
         ((lookup.height, releases.known_from.min(lookup.height + 1)), releases.records.into_iter());
-    let evidence = read_evidence(ledger, &lookup, with_proof)?;
+    // A member looks up only its own senders.
+    let evidence = read_evidence(ledger, None, &lookup, with_proof)?;
     let build = |((order, verdict), evidence): ((&OrderId, &Verdict), _)| {
         let key = PaymentKey { from: order.from, reference: order.reference, created_ms: Some(order.created_ms) };
         let (result, (status, unknown_reason)) = (get_own(verdict), describe_verdict(verdict));
@@ -211,7 +217,14 @@ pub async fn get_payment(
     let read = move |ledger: &Ledger| {
         let mut status = read_payments(ledger, owner.as_ref(), &[key], query.proof)?.remove(0);
         let receipt = status.receipt.as_ref().filter(|_| !query.proof);
-        status.view = receipt.map(|receipt| read_view(ledger, receipt, status.height)).transpose()?;
+        let build_view = |receipt: &ReceiptView| match &status.evidence.other_receipt {
+            // O8: the cancel's own view would say that nothing was paid.
+            Some(paid) if receipt.kind == TransactionKind::Cancel && !receipt.is_duplicate() => {
+                read_view(ledger, paid, status.height).map(|view| view.with_duplicate(receipt, false))
+            }
+            _ => read_view(ledger, receipt, status.height),
+        };
+        status.view = receipt.map(build_view).transpose()?;
         Ok(status)
     };
     let mut status = context.read_history(&context.history_workers, Arc::clone(&ledger), read).await?;

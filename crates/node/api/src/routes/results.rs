@@ -16,7 +16,7 @@ use super::BinaryList;
 use super::concealment::{certify_read, split_proof};
 use crate::access::Owner;
 use crate::context::Context;
-use crate::error::DEFAULT_RETRY_AFTER_MS;
+use crate::error::{ApiResult, DEFAULT_RETRY_AFTER_MS};
 use crate::lookup::Lookup;
 use crate::member::Caller;
 
@@ -52,22 +52,29 @@ pub(super) async fn build_response(
     let needs_retry =
         outcomes.clone().any(|outcome| matches!(outcome, Outcome::Refused(refusal) if refusal.is_retryable()));
     let retry_after = needs_retry.then_some([(RETRY_AFTER, DEFAULT_RETRY_AFTER_MS / 1000)]);
-    let mut list =
-        BinaryList::new(&context.chain_id, lookup.height, &Vec::from_iter(outcomes.map(SubmissionResult::from)));
-    let lookup = Lookup { bodies: Vec::new(), groups: Vec::new(), ..lookup };
+    let (mut results, mut encoded_proofs) = (Vec::from_iter(outcomes.map(SubmissionResult::from)), None);
+    let lookup = Arc::new(Lookup { bodies: Vec::new(), groups: Vec::new(), ..lookup });
     // The results stand without proofs, so neither a full budget nor busy workers may turn them into an error.
-    let held_bytes = list.0.len() + size_of_val(&*lookup.orders) + size_of_val(&*lookup.verdicts);
+    let held_bytes = size_of_val(&*results) + size_of_val(&*lookup.orders) + size_of_val(&*lookup.verdicts);
     if with_proof && let Ok(_reservation) = caller.member.resources.request_bytes.reserve_units(held_bytes) {
-        let owner = caller.get_owner(&ledger);
-        let prove = move |ledger: &Ledger| Ok(prove_results(ledger, owner.as_ref(), &lookup));
+        let (owner, lookup) = (caller.get_owner(&ledger), Arc::clone(&lookup));
+        let prove = move |ledger: &Ledger| prove_results(ledger, owner.as_ref(), &lookup);
         if let Ok((mut proofs, uncertified)) = context.read_history(&context.history_workers, ledger, prove).await {
             for (certified, proof) in uncertified {
                 let Ok(certificate) = Box::pin(certify_read(context, &caller.member, proof)).await else { break };
                 proofs.absences.push(BlockAbsence { certified, proof: Absence::Certified(certificate) });
             }
-            list.0.extend(encode_proofs(&proofs));
+            encoded_proofs = Some(encode_proofs(&proofs));
         }
     }
+    if with_proof && encoded_proofs.is_none() {
+        // Without the search, such a result would say that nothing was paid (O8).
+        for index in (0..results.len()).filter(|index| lookup.is_unchecked_cancel(*index)) {
+            results[index] = Outcome::Unknown.into();
+        }
+    }
+    let mut list = BinaryList::new(&context.chain_id, lookup.height, &results);
+    list.0.extend(encoded_proofs.unwrap_or_default());
     (retry_after, list).into_response()
 }
 
@@ -84,8 +91,11 @@ fn prove_results(
     ledger: &Ledger,
     owner: Option<&Owner>,
     lookup: &Lookup,
-) -> (ResultProofs, Vec<(CertifiedHeader, ReadProof)>) {
-    let others = lookup.find_other_receipts(ledger).unwrap_or_default();
+) -> ApiResult<(ResultProofs, Vec<(CertifiedHeader, ReadProof)>)> {
+    // O8 needs the search of the disk, but an unavailable archive must not withhold the proofs.
+    let others = lookup
+        .find_other_receipts(ledger, owner)
+        .or_else(|_| lookup.find_other_receipts(ledger.get_local_ledger(), owner))?;
     let (mut receipts, mut absent) = (BTreeMap::<_, BTreeSet<u32>>::new(), BTreeMap::<_, Vec<OrderId>>::new());
     let mut remaining_others = others.iter().peekable();
     for (order_index, verdict) in lookup.verdicts.iter().enumerate() {
@@ -120,7 +130,7 @@ fn prove_results(
         absences: absent.into_iter().filter_map(prove_absence).collect(),
         other_receipts: others.iter().map(locate_other).collect(),
     };
-    (proofs, uncertified)
+    Ok((proofs, uncertified))
 }
 
 fn split_absences(ledger: &Ledger, absent: BTreeMap<Height, Vec<OrderId>>) -> Vec<(CertifiedHeader, ReadProof)> {

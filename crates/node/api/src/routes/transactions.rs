@@ -23,7 +23,7 @@ use super::concealment::certify_absence;
 use super::payment_view::{build_receipt_view, read_body_action, read_view};
 use super::payments::{describe_verdict, prove_receipt, read_evidence};
 use super::results::{build_response, convert_verdict};
-use crate::access::is_party;
+use crate::access::{Owner, is_party};
 use crate::admission::{admit_transactions, check_copy, check_new_key};
 use crate::context::Context;
 use crate::error::{ApiError, ApiResult};
@@ -117,12 +117,16 @@ pub async fn submit_transaction(
         (Outcome::Refused(refusal), _) if !matches!(refusal, Refusal::BeforeUpgrade | Refusal::UsedReference) => {
             return Err(describe_refusal(refusal, &transaction, &lookup));
         }
-        (Outcome::Executed { .. }, Ok(OrderOutcome::Executed(own))) if !build_receipt_view(own).is_duplicate() => {
+        (Outcome::Executed { .. }, Ok(OrderOutcome::Executed(own)))
+            if !build_receipt_view(own).is_duplicate() && !lookup.is_unchecked_cancel(0) =>
+        {
             describe_receipt(&context, Arc::clone(&ledger), build_status(id, height), own, query.proof).await?
         }
         (Outcome::Pending, _) => build_status(id, height),
         _ => {
-            let read = move |ledger: &Ledger| read_order_status(ledger, &transaction, &lookup, query.proof);
+            let owner = caller.get_owner(&ledger);
+            let read =
+                move |ledger: &Ledger| read_order_status(ledger, owner.as_ref(), &transaction, &lookup, query.proof);
             context.read_history(&context.history_workers, Arc::clone(&ledger), read).await?
         }
     };
@@ -167,20 +171,21 @@ fn check_same_fields(ledger: &Ledger, body: &TransactionBody, receipt: &ReceiptV
     Err(build_reference_error(receipt, user))
 }
 
-/// The answer to a submission whose body has no receipt of its own, or a `duplicate` (O7). Reads the disk.
+/// The answer to a submission whose body has no receipt of its own, a `duplicate` or a cancel (O7). Reads the disk.
 fn read_order_status(
     ledger: &Ledger,
+    owner: Option<&Owner>,
     transaction: &Transaction,
     lookup: &Lookup,
     with_proof: bool,
 ) -> ApiResult<TransactionStatus> {
     let (evidence, (status, reason)) =
-        (read_evidence(ledger, lookup, with_proof)?.remove(0), describe_verdict(&lookup.verdicts[0]));
+        (read_evidence(ledger, owner, lookup, with_proof)?.remove(0), describe_verdict(&lookup.verdicts[0]));
     let payment =
         evidence.other_receipt.clone().filter(|other| other.reason.is_none() && other.kind != TransactionKind::Cancel);
     let mut answer = TransactionStatus { status, evidence, ..build_status(lookup.bodies[0].id, lookup.height) };
     match (lookup.verdicts[0], payment) {
-        (Ok(OrderOutcome::Executed(own)), _) => {
+        (Ok(OrderOutcome::Executed(own)), payment) if payment.is_none() || !lookup.is_unchecked_cancel(0) => {
             let receipt = build_receipt_view(own);
             if !receipt.is_duplicate() {
                 check_same_fields(ledger, &transaction.body, &receipt)?;

@@ -5,10 +5,15 @@ use std::sync::atomic::Ordering;
 
 use qledger_api::ApiConfig;
 use qledger_client::{Client, ClientOptions, ConnectionOptions, RawClient, StateLocation, StreamEvent};
-use qledger_schema::{Outcome, Refusal, StreamCursor, decode_own_receipts, encode_own_receipts};
-use qledger_types::{AccountId, Genesis, Member, Rules};
+use qledger_schema::{
+    BinaryHeader, Outcome, PaymentView, Refusal, StreamCursor, SubmissionResult, TransactionRequest,
+    decode_own_receipts, decode_proofs, encode_own_receipts, encode_records,
+};
+use qledger_types::{AccountId, Action, Genesis, Member, OrderId, Rules};
 
-use crate::fixture::{INITIAL_BALANCE, LONG_WAIT, TestNode, build_rules};
+use crate::fixture::{
+    INITIAL_BALANCE, LONG_WAIT, TestNode, build_http_client, build_rules, compute_created_ms, derive_key,
+};
 use crate::lying_node::{replace_field, start_lying_node};
 
 const TOKEN: &str = "0123456789abcdef0123456789abcdef";
@@ -116,4 +121,30 @@ async fn test_bug_1804_forged_foreign_order_is_searched_once_whether_or_not_it_e
     }
     node.submit_batch(&api, &[unsent, own, paid], std::time::Duration::ZERO).await;
     assert_eq!(*node.intake.lock(), [own]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn test_bug_3450_foreign_order_shows_only_a_readable_payment_of_its_reference() {
+    let (node, api) = start_node().await;
+    let options = ConnectionOptions { token: Some(TOKEN.into()), ..ConnectionOptions::default() };
+    let api = RawClient::new(api.get_url(), &options).unwrap();
+    for recipient in [6, OWN] {
+        let paid = node.sign_transfer(5, recipient, 2);
+        let order = OrderId { created_ms: compute_created_ms(900), ..paid.body.get_order_id().unwrap() };
+        let repeat = node.sign_order(order, &derive_key(5), Action::Transfer { to: OWN, amount: 1 });
+        node.finalize_block(&[paid], Vec::new()).await;
+        node.finalize_block(&[repeat], Vec::new()).await;
+
+        let request = build_http_client().post(format!("{}/v1/transactions/batch?proof=true", api.get_url()));
+        let request = request.bearer_auth(TOKEN).body(encode_records(&node.chain_id, 0, &[repeat]));
+        let bytes = request.send().await.unwrap().error_for_status().unwrap().bytes().await.unwrap();
+        let proofs = decode_proofs(&bytes[size_of::<BinaryHeader>() + size_of::<SubmissionResult>()..]).unwrap();
+        let request = TransactionRequest::from_transaction(node.chain_id, &repeat).unwrap();
+        let evidence = api.submit_transaction(&request, true, LONG_WAIT).await.unwrap().evidence;
+        let expected_count = usize::from(recipient == OWN);
+        assert_eq!((proofs.other_receipts.len(), proofs.blocks.len()), (expected_count, 1 + expected_count));
+        assert_eq!(evidence.other_receipt.is_some(), recipient == OWN);
+        let status = api.submit_transaction(&request, false, LONG_WAIT).await.unwrap();
+        assert_eq!(status.view, Some(PaymentView::new(&status.receipt.unwrap(), None)));
+    }
 }

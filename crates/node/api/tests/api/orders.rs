@@ -330,3 +330,64 @@ async fn lookups_refuse_more_than_4096_keys() {
         assert!(status == 413 && error.message.contains("4097 keys"), "{error}");
     }
 }
+
+/// Returns a cancel that has settled after the state forgot the payment of its reference.
+async fn finalize_late_cancel(node: &TestNode) -> Transaction {
+    node.finalize_block(&[sign_transfer(node, build_order(1, 2))], Vec::new()).await;
+    node.finalize_empty_blocks(2).await;
+    let cancel = node.sign_order(build_order(1, 900), &derive_key(1), Action::Cancel);
+    node.finalize_block(&[cancel], Vec::new()).await;
+    cancel
+}
+
+#[tokio::test]
+async fn test_bug_3454_json_cancel_of_a_paid_reference_is_a_conflict() {
+    let node = TestNode::new();
+    let (api, cancel) = (node.serve_api().await, finalize_late_cancel(&node).await);
+    assert_eq!(get_code(submit_json(&node, &api, cancel).await), ErrorCode::ReferenceUsed);
+    assert_eq!(get_order(&api, build_order(1, 900), false).await.view.unwrap().paid, Some(Amount(5)));
+    let unpaid = node.sign_order(build_order(2, 900), &derive_key(1), Action::Cancel);
+    node.finalize_block(&[unpaid], Vec::new()).await;
+    assert_eq!(submit_json(&node, &api, unpaid).await.unwrap().receipt.unwrap().kind, TransactionKind::Cancel);
+}
+
+#[tokio::test]
+async fn test_bug_3455_node_with_a_stale_floor_refuses_a_late_retry() {
+    // The fixture's floor is over 16 minutes behind the clock, and the payment is 100 s old.
+    let node = TestNode::with_rules(Rules { max_lifetime_ms: 120_000, ..build_rules() });
+    let [paid, retry] = [924, 1000].map(|expiry| sign_transfer(&node, build_order(1, expiry)));
+    node.finalize_block(&[paid], Vec::new()).await;
+    let outcomes = node.submit_batch(&node.serve_api().await, &[retry], NO_WAIT).await;
+    assert_eq!(outcomes, [Outcome::Refused(Refusal::UsedReference)]);
+}
+
+#[tokio::test]
+async fn test_bug_3453_cancel_has_no_result_while_its_reference_cannot_be_searched() {
+    let node = TestNode::new();
+    let api = node.serve_api().await;
+    node.finalize_block(&[sign_transfer(&node, build_order(1, 2))], Vec::new()).await;
+    for _ in 0..69 {
+        node.finalize_block(&[node.sign_transfer(1, 2, 5)], Vec::new()).await;
+    }
+    let cancel = node.sign_order(build_order(1, 900), &derive_key(1), Action::Cancel);
+    node.finalize_block(&[cancel], Vec::new()).await;
+    let url = format!("{}/v1/transactions/batch?proof=true", api.get_url());
+    assert_eq!(post_list(&node, url.clone(), &[cancel]).await.1.other_receipts.len(), 1);
+
+    let list_runs = || {
+        let entries = node.directory.path().join("data/index").read_dir().unwrap();
+        let paths = entries.map(|entry| entry.unwrap().path());
+        Vec::from_iter(paths.filter(|path| path.extension().is_some_and(|extension| extension == "run")))
+    };
+    wait_until(async || list_runs().len() == 4).await;
+    // The indexer stops, and a search that opens a deleted run drops it.
+    node.ledger.flush_and_stop();
+    list_runs().iter().for_each(|path| std::fs::remove_file(path).unwrap());
+    _ = node.ledger.read_statement(1, 1, 1000);
+    assert!(node.ledger.find_payments(&[build_order(1, 2).get_payment_id()]).is_err());
+
+    let request = build_http_client().post(url).body(encode_records(&node.chain_id, 0, &[cancel]));
+    let bytes = request.send().await.unwrap().error_for_status().unwrap().bytes().await.unwrap();
+    let list = &bytes[..size_of::<BinaryHeader>() + size_of::<SubmissionResult>()];
+    assert_eq!(Outcome::from(decode_records::<SubmissionResult>(&node.chain_id, list).unwrap().1[0]), Outcome::Unknown);
+}
