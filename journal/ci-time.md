@@ -114,3 +114,8 @@ Two of 3,355 tests failed, both for one new mistake: `mktemp` makes the temporar
 That directory now has mode 711. The mode was corrected by hand during the run, before the light group.
 
 Before it, a run of the Python tests on 11 overloaded cores failed only `long-halt`: its checker was at height 11 while the chain was at 49. The scenario limits the time that its backlog takes, so it is now `timed`.
+
+## The next failure
+
+CI then failed one of 3,355 tests, while the host took 28% of the CPU time: [bug 3400](bugs/3400-probes-overload-a-slow-node.md). No injected stall had shown it, because stopping all processes together keeps their relative speeds.
+So the [heavy and timed](uneven-stalls-heavy.md) and the [light and Rust](uneven-stalls-light.md) tests ran with stalls that stop each process independently. That found two more product bugs and about 15 races in tests, and repeated runs still found new ones.

@@ -3,6 +3,8 @@
 The question for separate machines: on 320 validators in four regions, which phase and which machines limit p99, and at which rate does the network fall behind?
 One machine cannot answer it, because 320 validators saturate it while idle.
 
+[Failures at peak](failures-at-peak.md) has the later tables, at 60,000/s and while a region returns.
+
 ## Method
 
 Commit 6e13c9f7 ran on 320 virtual machines with 4 cores and AVX-512 IFMA each, over 40M accounts, with round trips of 20 to 80 ms and one load generator per region.
