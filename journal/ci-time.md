@@ -118,4 +118,4 @@ Before it, a run of the Python tests on 11 overloaded cores failed only `long-ha
 ## The next failure
 
 CI then failed one of 3,355 tests, while the host took 28% of the CPU time: [bug 3400](bugs/3400-probes-overload-a-slow-node.md). No injected stall had shown it, because stopping all processes together keeps their relative speeds.
-So the [heavy and timed](uneven-stalls-heavy.md) and the [light and Rust](uneven-stalls-light.md) tests ran with stalls that stop each process independently. That found two more product bugs and about 15 races in tests, and repeated runs still found new ones.
+So the [heavy and timed](uneven-stalls-heavy.md) and the [light and Rust](uneven-stalls-light.md) tests ran with stalls that stop each process independently. That found two more product bugs and 14 races in tests, and repeated runs still found new ones.

@@ -53,7 +53,7 @@ There were two sets of 16 machines and two of 320. They share their hosts, and t
 | Of those 32, in the cut-off region | 13 | 23 | 9 | 26 |
 
 A block's times count from the moment at which 5% of the machines had its proposal, by their own clocks. Without a fault the last were last because their hosts were busy. At the return they were mostly the returning ones.
-The median transfer took 0.75 to 0.80 s outside the cut-off region in the second set's whole runs.
+The median transfer took 0.75 to 0.85 s outside the cut-off region in the second set's whole runs.
 
 ## The return of a region
 

@@ -18,6 +18,6 @@ The failed step's last timeout is now that of every other set-up step, and its m
 
 **Wrong guesses.** Twenty runs with stalls of all processes passed, because the clients then slow down with the proxy. The first suspect was [bug 3401](3401-lagging-node-causes-a-refusal.md), which is real, but would have failed an earlier case.
 
-**Tests.** `test_bug_3400_only_listed_node_is_not_probed` and `test_only_listed_node_is_not_probed`.
+**Tests.** `test_bug_3400_only_listed_node_is_not_probed` and `test_only_listed_node_is_not_probed`. The test that failed then passed ten of ten runs with stalls of single processes.
 
 **Cost.** A client with one node no longer stores that this node is silent, for a later process that lists several.

@@ -1,6 +1,6 @@
 # Changed tests: heavy and timed groups under uneven stalls
 
-Model-written, and not yet checked by a second reader. [The runs](../uneven-stalls-heavy.md) have the failures. No workload or seed has changed.
+Model-written. [A second reader](changed-tests-and-fixes-at-peak.md) judged several of these changes weaker. [The runs](../uneven-stalls-heavy.md) have the failures. No workload or seed has changed.
 
 | Test | Change | Why it is as strict, and what differs |
 |---|---|---|

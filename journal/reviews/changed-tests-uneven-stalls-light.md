@@ -1,6 +1,6 @@
 # Tests changed after the runs under uneven stalls
 
-Model-written, and not yet checked by a second reader. [The runs](../uneven-stalls-light.md) describe the stalls. The counts are measured under them.
+Model-written. [A second reader](changed-tests-and-fixes-at-peak.md) judged several of these changes weaker. [The runs](../uneven-stalls-light.md) describe the stalls. The counts are measured under them.
 
 | Test | Cause | Change | Why it is as strict | Passed runs |
 |---|---|---|---|---|

@@ -36,7 +36,7 @@ def create_lagging_node(devnet: Devnet, create_proxy: ProxyFactory, *accounts: i
         if request.path.startswith("accounts/") and "min_height" not in request.query:
             responses.clear()
         response = responses.get(request.path)
-        return response and HttpResponse(response.status_code, response.content)
+        return None if response is None else HttpResponse(response.status_code, response.content)
 
     return create_proxy(devnet.urls[0], on_request=repeat_answer)
 

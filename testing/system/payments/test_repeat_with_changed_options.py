@@ -1,5 +1,6 @@
 """A repeated command pays nothing again if its `--created-at` or `--from` differs."""
 
+import json
 import re
 import uuid
 from collections.abc import Iterator
@@ -209,6 +210,34 @@ def test_pruned_entries_do_not_hide_a_paid_row(file_cluster, pruned_count):
 
     result = cluster.try_command(
         f"{command_line} --from=4", nodes=[start_http_proxy(cluster, prune_entries)], machine="b"
+    )
+    assert (result.returncode, "account 2" in result.stderr) == (3, True)
+
+
+@pytest.mark.bug(3458)
+def test_gap_in_a_statement_does_not_hide_a_later_paid_row(file_cluster):
+    cluster, recipient, missing_entries = file_cluster, 10, range(3, 5)
+    settle_transactions(
+        cluster, 0, [create_genesis_sender(cluster, 7).sign_transaction(Transfer(recipient, 1)) for _ in range(5)]
+    )
+    command_line = build_pay_command(cluster, "gap", recipient)
+    cluster.run_command(f"{command_line} --from=2")
+
+    def omit_entries(path, _, forward):
+        match = re.search(r"/statement\?.*after_entry=(\d+)", path)
+        if not match or (first_entry := int(match[1]) + 1) >= missing_entries.stop:
+            return forward(0)
+        if first_entry in missing_entries:
+            return 410, b'{"error": {"code": "history_unavailable", "message": "omitted by the proxy"}}'
+        status, body = forward(0)
+        if status != 200:
+            return status, body
+        page = json.loads(body)
+        entries = page["entries"][: missing_entries.start - first_entry]
+        return status, json.dumps(page | {"entries": entries}).encode()
+
+    result = cluster.try_command(
+        f"{command_line} --from=4", nodes=[start_http_proxy(cluster, omit_entries)], machine="b"
     )
     assert (result.returncode, "account 2" in result.stderr) == (3, True)
 

@@ -25,7 +25,9 @@ impl Interceptor for VoteObserver {
             _ => None,
         });
         if let Some((Effect::Send { .. }, height)) = first_vote {
-            eprintln!("{VOTE_COLLECTED_MESSAGE}{height}");
+            // One write, because the scenario parses the log while the node runs.
+            let line = format!("{VOTE_COLLECTED_MESSAGE}{height}\n");
+            eprint!("{line}");
         }
         effects
     }

@@ -155,21 +155,26 @@ async fn find_other_payment(client: &Client, row: &SampledRow) -> Result<Option<
         .filter(|receipt| receipt.reason.is_none() && (receipt.to, receipt.amount.0) == (Some(row.to), row.amount)))
 }
 
-/// The result is unverified and unordered. It lacks the entries that the node has pruned.
+/// The result is unverified and unordered. It may lack the entries before a gap in the node's history.
 async fn fetch_latest_entries(node: &RawClient, account: AccountId) -> Result<Vec<StatementEntry>, ClientError> {
     let view = node.get_account(account, false).await?;
     let (node, mut entries) = (node.with_min_height(view.height), Vec::new());
     let mut unread = view.entry_count.saturating_sub(MAX_RECIPIENT_ENTRIES as u64)..view.entry_count;
     let mut after_entry = unread.start;
-    // A binary search for the oldest stored entry, which needs one request if none is pruned.
+    // A binary search for the first entry after the node's last gap, which needs one request if it has none.
     while !unread.is_empty() {
-        match node.get_statement(account, after_entry, (unread.end - after_entry) as usize).await {
-            Err(error) if error.get_code() == Some(ErrorCode::HistoryUnavailable) => unread.start = after_entry + 1,
-            page => {
-                entries.extend(page?.entries);
-                unread.end = after_entry;
-            }
+        let limit = (unread.end - after_entry) as usize;
+        let page = match node.get_statement(account, after_entry, limit).await {
+            Err(error) if error.get_code() == Some(ErrorCode::HistoryUnavailable) => Vec::new(),
+            page => page?.entries,
+        };
+        // A page ends before a gap.
+        if page.len() < limit {
+            unread.start = after_entry + page.len() as u64 + 1;
+        } else {
+            unread.end = after_entry;
         }
+        entries.extend(page);
         after_entry = unread.start.midpoint(unread.end);
     }
     Ok(entries)
