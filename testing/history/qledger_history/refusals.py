@@ -5,6 +5,7 @@ from functools import cached_property
 
 import numpy as np
 
+from qledger_model.records import Status
 from qledger_model.version2.records import Kind
 from qledger_model.version4.records import MAX_CLOCK_SKEW_MS, RULE_VERSION, Body, Settings
 
@@ -13,8 +14,8 @@ from .derived_state import KeyChanges, get_genesis_accounts
 from .encoding import verify_transaction
 from .heights import Answer, get_min_height
 from .history import Array, History
+from .orders import OrderIndex
 from .report import Report
-from .window import WindowTimeline
 
 # A node checks a submission at one height and may name a later one in its answer. Without `min_height`, the
 # checker assumes that it advanced by at most the blocks of this duration in between.
@@ -33,6 +34,7 @@ class Refusal(IntEnum):
     BACKLOG_FULL = 6
     OPENING_BUDGET = 8
     UPGRADE_REQUIRED = 9
+    USED_REFERENCE = 10
     OLD_VERSION = 12
     TOO_EARLY = 13
     TOO_OLD = 14
@@ -44,11 +46,11 @@ RETRYABLE_REFUSALS = [Refusal.BACKLOG_FULL, Refusal.OPENING_BUDGET, Refusal.TOO_
 
 class RefusalChecker:
     def __init__(
-        self, history: History, chain: Chain, window: WindowTimeline, key_changes: KeyChanges, executed_heights: Array
+        self, history: History, chain: Chain, orders: OrderIndex, key_changes: KeyChanges, executed_heights: Array
     ) -> None:
         """`executed_heights` has the height of the own receipt of each of `history.transactions`, or 0."""
-        self._history, self._chain, self._window, self._key_changes = history, chain, window, key_changes
-        self._executed_heights = executed_heights
+        self._history, self._chain, self._window, self._key_changes = history, chain, orders.window, key_changes
+        self._payments, self._executed_heights = orders.by_reference, executed_heights
         self._backlog_bounds: dict[tuple[int, int], int] = {}
 
     def _list_keys(self, account_id: int, first_height: int, last_height: int) -> list[bytes | None]:
@@ -99,6 +101,14 @@ class RefusalChecker:
         earliest_clock_ms = history.start_ms + exchange.start_us // 1000 - history.max_clock_offset_ms
         return not is_clock_known or created_ms > earliest_clock_ms + MAX_CLOCK_SKEW_MS
 
+    def _repeats_settlement(self, body: Body, height: int) -> bool:
+        """O17: the body's reference has been paid up to `height`, in an earlier second or rule version."""
+        first = self._payments.find_consumption(body.sender, body.reference, height)
+        if not first or first.receipt.status != Status.SETTLED or Kind.CANCEL in (body.kind, first.receipt.kind):
+            return False
+        first_second = int.from_bytes(first.receipt.transaction_id[:8], "big") // 1000
+        return first.receipt.is_unique != RULE_VERSION or first_second < body.created_ms // 1000
+
     def check_refusal(self, answer: Answer, index: int, reason: int, report: Report) -> None:
         signed, executed_height = self._history.transactions[index].tobytes(), self._executed_heights[index]
         body, height = Body.decode(signed[:112]), min(answer.height, self._chain.get_height())
@@ -122,6 +132,7 @@ class RefusalChecker:
             Refusal.BACKLOG_FULL: reason == Refusal.BACKLOG_FULL and self._may_lack_capacity(answer, first_height),
             Refusal.OPENING_BUDGET: body.kind in (Kind.OPEN_ACCOUNT, Kind.OPEN_MEMBER_ACCOUNT),
             Refusal.UPGRADE_REQUIRED: not isinstance(self._chain.get_settings(first_height + 1), Settings),
+            Refusal.USED_REFERENCE: reason == Refusal.USED_REFERENCE and self._repeats_settlement(body, height),
             Refusal.TOO_EARLY: reason == Refusal.TOO_EARLY and self._may_be_early(answer, body.created_ms),
             Refusal.TOO_OLD: is_below_floor and not precedes_upgrade and not executed_height,
             Refusal.BEFORE_UPGRADE: is_below_floor and precedes_upgrade and not executed_height,

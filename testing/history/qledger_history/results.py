@@ -67,7 +67,7 @@ class ResultChecker:
         self._prefixes, self._bodies = prefixes, history.transactions.view(ORDER_VIEW)
         self._digests = hash_orders(self._bodies)
         self._executions = orders.by_order.find_executions(self._digests)
-        self._refusals = RefusalChecker(history, chain, orders.window, key_changes, self._executions.height)
+        self._refusals = RefusalChecker(history, chain, orders, key_changes, self._executions.height)
         self._is_resolved = np.zeros(len(prefixes), bool)
         # Each terminal answer's order, and the position of its receipt, or 0 for an expiry.
         self._terminal_answers: list[Array] = [np.zeros((0, 2), "u8")]

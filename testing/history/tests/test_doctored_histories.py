@@ -745,6 +745,41 @@ def test_backlog_full_needs_a_cause(directory: Path, has_restart: bool) -> None:
     assert ("refusal" in check_history(history, 2).violation_counts) != has_restart
 
 
+@pytest.mark.bug(3610)
+@pytest.mark.parametrize(
+    ("overrides", "expected_count"),
+    [
+        ({}, 0),
+        ({"height_offset": -1}, 1),
+        ({"time_offset_ms": -1000}, 1),
+        ({"reference": bytes([0xEE]) * 16}, 1),
+        ({"kind": Kind.CANCEL}, 1),
+        ({"status": Status.INSUFFICIENT_FUNDS}, 1),
+    ],
+)
+def test_used_reference_needs_an_earlier_settlement(directory: Path, overrides: Json, expected_count: int) -> None:
+    """Without `overrides`, a node refuses a settled transfer with a later time, at the height of the settlement."""
+    history, fields = load_history(directory), dict(overrides)
+    status, chain = fields.pop("status", Status.SETTLED), build_chain(history, Report())
+    height, receipt = next(
+        (height, decode_receipt(row))
+        for height, block in enumerate(chain.blocks)
+        for row in block.receipts[(block.receipts["status"] == status) & (block.receipts["kind"] == Kind.TRANSFER)]
+    )
+    height += fields.pop("height_offset", 0)
+    batch, created_ms = next(list_exchanges(history, "transactions/batch")), int.from_bytes(receipt.transaction_id[:8])
+    first = decode_first_body(history, batch)._replace(sender=receipt.sender, reference=receipt.reference)
+    body = first.replace_creation_time(created_ms + fields.pop("time_offset_ms", 2000))._replace(**fields)
+    magic, version, flags, _, _, chain_id = LIST_HEADER.unpack_from(batch.body)
+    header = LIST_HEADER.pack(magic, version, flags, 1, height, chain_id)
+    result = np.array([(Outcome.REFUSED, Refusal.USED_REFERENCE, 0, 0, 0)], RESULT).tobytes()
+    sent = [[len(history.transactions), 1]]
+    history.exchanges.append(replace(batch, target="/v1/transactions/batch", body=header + result, sent=sent))
+    transaction = np.frombuffer(body.encode() + bytes(64), history.transactions.dtype)
+    history.transactions = np.concatenate([history.transactions, transaction])
+    assert check_history(history, 2).violation_counts["refusal"] == expected_count
+
+
 def test_every_check_has_a_doctored_history() -> None:
     assert {check for check, _ in DOCTORS}.union(*(checks for checks, _ in CLEARING_DAY_DOCTORS)) == set(
         PROMISE_BY_CHECK
