@@ -1,6 +1,6 @@
 # A reading of the gateway's, the signer's and the last restore fixes
 
-A model reviewer read the fixes of bugs 3230, 3240, 3250, 3251, 3323, 3324, 3326, 3360 to 3363, 3380 and 3390. It ran nothing, and found no way to pay twice. These findings are open, and none is reproduced.
+A model reviewer read the fixes of bugs 3230, 3240, 3250, 3251, 3323, 3324, 3326, 3360 to 3363, 3380 and 3390. It ran nothing, and found no way to pay twice. The first two findings became bugs 3612 and 3613, which are fixed. The others are open, and not reproduced.
 
 | Fix | Finding |
 |---|---|

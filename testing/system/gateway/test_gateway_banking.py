@@ -105,22 +105,54 @@ def test_payment_commits_to_its_message_and_a_return_names_its_payment(banks, de
     assert payer.gateway.wait_for_incoming(payee.bic, "return-1")["commitment"]["is_verified"] is True
 
 
-def test_payee_detects_a_transfer_that_commits_to_another_salt(banks):
-    payer, payee = banks
-    start_gateways(*banks)
+def send_offer(payer, payee, payment, offset_ms=0):
+    """Offer `payment` with a salt that the payer's gateway does not derive, and return the verdict."""
     context = ssl.create_default_context(cafile=payee.directory / "peer.crt")
     context.load_cert_chain(payer.directory / "peer.crt", payer.directory / "peer.key")
-    payment = payer.build_payment(payee, "pay-1")
     account = json.loads(run_qledger("balance", payer.account, "--json", "--devnet", payer.devnet.directory))
     offer = {
         "instruction": payment,
         "transfer": {"from": payer.account, "to": payee.account, "amount": 1250},
-        "created_ms": round(datetime.fromisoformat(payment["created_at"]).timestamp() * 1000),
+        "created_ms": round(datetime.fromisoformat(payment["created_at"]).timestamp() * 1000) + offset_ms,
         "salt": "11" * 32,
         "key": account["key"],
     }
     url = f"https://{payee.gateway.config['peers']['listen_address']}/v1/offers"
-    assert httpx.post(url, json=[offer], verify=context, timeout=60).json()[0]["accepted"]
+    return httpx.post(url, json=[offer], verify=context, timeout=60).json()[0]
+
+
+@pytest.mark.bug(3612, 3613)
+def test_repeated_offer_replaces_the_salt_unless_its_time_is_invalid(banks):
+    payer, payee = banks
+    start_gateways(*banks)
+    payment = payer.build_payment(payee, "pay-1")
+    assert send_offer(payer, payee, payment, offset_ms=-2000)["accepted"]
+    verdict = send_offer(payer, payee, payment, offset_ms=365 * 86_400_000)
+    assert not verdict["accepted"] and "ahead of the payee's clock" in verdict["reason"]["message"], verdict
+    assert payer.gateway.send_payment(payment)["status"] == "settled"
+    commitment = payee.gateway.wait_for_incoming(payer.bic, "pay-1")["commitment"]
+    assert commitment["is_verified"] and commitment["salt"] != "11" * 32, commitment
+
+
+@pytest.mark.bug(3521)
+def test_restored_payee_settles_an_offer_that_comes_after_its_credit(banks, tmp_path):
+    payer, payee = banks
+    start_gateways(*banks)
+    payee.gateway.copy_journal(tmp_path / "backup")
+    status = payer.gateway.send_payment(payment := payer.build_payment(payee, "pay-1"))
+    payee.gateway.restore_backup(tmp_path / "backup")
+    payee.gateway.restart_process()
+    wait_for_value(lambda: '"12.50"' in payee.gateway.http.get("/v1/accounts/EUR/entries").text)
+    assert send_offer(payer, payee, payment)["accepted"]
+    incoming = payee.gateway.wait_for_incoming(payer.bic, "pay-1")["status"]
+    assert (incoming["status"], incoming["receipt"]) == ("settled", status["receipt"])
+
+
+def test_payee_detects_a_transfer_that_commits_to_another_salt(banks):
+    payer, payee = banks
+    start_gateways(*banks)
+    payment = payer.build_payment(payee, "pay-1")
+    assert send_offer(payer, payee, payment)["accepted"]
     assert payer.gateway.send_payment(payment)["status"] == "settled"
     incoming = payee.gateway.wait_for_incoming(payer.bic, "pay-1")
     assert (incoming["status"]["status"], incoming["commitment"]["is_verified"]) == ("settled", False)

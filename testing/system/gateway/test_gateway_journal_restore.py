@@ -144,3 +144,38 @@ def test_restored_gateway_pays_once_through_a_stale_node(banks, devnet, tmp_path
     wait_for_value(gateway.is_ready)
     second_answer = gateway.send_payment(payment)
     assert (second_answer, payee.get_balance()) == (first_answer, OPENING_BALANCE + 1250)
+
+
+@pytest.mark.bug(3522)
+def test_restored_journals_do_not_return_a_payment_twice(banks, tmp_path):
+    payer, payee = banks
+    start_gateways(*banks)
+    assert payer.gateway.send_payment(payer.build_payment(payee, "pay-1", "100"))["status"] == "settled"
+    payee.gateway.wait_for_incoming(payer.bic, "pay-1")
+    for bank in banks:
+        bank.gateway.copy_journal(tmp_path / f"backup-{bank.bic}")
+    first, second = (payee.build_return(payer, name, "pay-1", "60") for name in ["return-1", "return-2"])
+    assert payee.gateway.send_payment(first)["status"] == "settled"
+    for bank in banks:
+        bank.gateway.restore_backup(tmp_path / f"backup-{bank.bic}")
+        bank.gateway.restart_process()
+    assert payee.gateway.post_payment(second).json().get("code") == "cannot_exclude"
+    assert payee.gateway.send_payment(first)["status"] == "settled"
+    assert payee.gateway.send_payment(payee.build_return(payer, "return-2", "pay-1", "60"))["reason"]["code"] == "AM09"
+    assert payee.get_balance() == OPENING_BALANCE + 4000
+
+
+@pytest.mark.bug(3523)
+def test_paid_head_of_a_restored_queue_needs_no_funds(banks, tmp_path):
+    payer, payee = banks
+    start_gateways(*banks)
+    gateway = payer.gateway
+    large, small = (payer.build_payment(payee, name, name, deadline=format_time(3600)) for name in ["1500", "1"])
+    assert gateway.post_payment(large).json()["stage"] == "queued"
+    gateway.copy_journal(tmp_path / "backup")
+    payer.add_funds(100_000)
+    status = gateway.wait_for_decision("1500")
+    gateway.restore_backup(tmp_path / "backup")
+    gateway.restart_process()
+    assert gateway.send_payment(small)["status"] == "settled"
+    assert gateway.wait_for_decision("1500") == status

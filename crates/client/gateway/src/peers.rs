@@ -139,7 +139,7 @@ impl Peers {
         })
     }
 
-    /// The cancels that the payer has signed for those of `references` that it has decided as unpaid. They are unverified.
+    /// The cancels that the payer has signed for those of `references` that it has decided. They are unverified.
     pub async fn fetch_cancels(&self, payer_bic: &str, references: &[Reference]) -> Result<Vec<Transaction>> {
         if !self.has_gateway(payer_bic) {
             return Ok(Vec::new());
@@ -218,10 +218,16 @@ async fn sign_cancels(
     let mut cancels = Vec::new();
     for record in gateway.journal.run_read(|database| database.load_records(references)).await?.into_values() {
         let is_for_payee = record.payer_bic == gateway.bic && record.payee_bic.as_ref() == Some(&payee.bic);
-        let order = record.build_order().filter(|_| is_for_payee && record.decision.is_some() && !record.is_settled());
+        let order = record.build_order().filter(|_| is_for_payee && record.decision.is_some());
         let Some((order, account)) = order.and_then(|order| Some((order, gateway.find_account(order.id.from)?))) else {
             continue;
         };
+        // If a lost journal's order has settled, the cancel of this one would prove the opposite.
+        let id = order.build_body(account.key.get_public_key())?.compute_id(&gateway.client.get_chain_id());
+        let receipt = record.decision.as_ref().and_then(|decision| decision.receipt.as_ref());
+        if record.is_settled() && receipt.is_none_or(|receipt| receipt.transaction_id != id) {
+            continue;
+        }
         let transaction = gateway.client.sign_payment(&order.to_cancel(), &*account.key).await?;
         cancels.extend(TransactionRequest::from_transaction(gateway.client.get_chain_id(), &transaction));
     }

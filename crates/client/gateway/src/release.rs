@@ -79,8 +79,12 @@ pub async fn review_payment(
 
 pub async fn serve_queue(gateway: Arc<Gateway>, account_index: usize) {
     let (gateway, account) = (&*gateway, &gateway.accounts[account_index]);
+    let id = account.id;
     repeat_step("release held payments", POLL_INTERVAL, || async move {
-        let mut records = cancel_expired(gateway).await?;
+        let mut records = release_selected(gateway, list_expired).await?;
+        if records.is_empty() {
+            records = release_selected(gateway, move |database| list_decided_head(database, id)).await?;
+        }
         if records.is_empty() {
             records = release_funded(gateway, account).await?;
         }
@@ -108,17 +112,26 @@ fn list_expired(database: &mut Database) -> Result<Vec<Record>> {
     Ok(records)
 }
 
-async fn cancel_expired(gateway: &Gateway) -> Result<Vec<Record>> {
+/// The head of a restored queue needs no funds if the statement has its result.
+fn list_decided_head(database: &mut Database, id: AccountId) -> Result<Vec<Record>> {
+    let mut records = database.list_held(Stage::Queued, id, 1)?;
+    let debits = database.list_debits(records.iter().map(|record| record.reference))?;
+    records.retain(|record| debits.get(&record.reference).is_some_and(|debits| select_result(debits).is_some()));
+    Ok(records)
+}
+
+async fn release_selected(
+    gateway: &Gateway,
+    select: impl Fn(&mut Database) -> Result<Vec<Record>> + Copy + Send + 'static,
+) -> Result<Vec<Record>> {
     // An idle gateway takes no write lock.
-    if gateway.journal.run_read(list_expired).await?.is_empty() {
+    if gateway.journal.run_read(select).await?.is_empty() {
         return Ok(Vec::new());
     }
     let history = list_history_requirements(&gateway.accounts);
     gateway
         .journal
-        .run_write(move |database| {
-            list_expired(database).and_then(|records| release_records(database, &history, records))
-        })
+        .run_write(move |database| select(database).and_then(|records| release_records(database, &history, records)))
         .await
 }
 

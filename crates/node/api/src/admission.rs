@@ -215,6 +215,10 @@ fn screen_transactions(
     // A cancel pays nothing, and decides an order that is refused here.
     let is_payment = |index: &usize| transactions[*index].body.kind != TransactionKind::Cancel as u8;
     let repeated_indexes = lookup.find_repeated_orders(ledger, (0..transactions.len()).filter(is_payment), clock_ms)?;
+    if !repeated_indexes.is_empty() {
+        // A settlement can be in a block after the first read, and the refusal must hold at the answer's height.
+        lookup.read_window(ledger)?;
+    }
     for unit in list_units(transactions) {
         // A unit travels whole, so its executable orders share a refusal. A skipped group does not stop the rest of its bulk.
         let refusal = unit.clone().find_map(|index| match lookup.verdicts[index] {

@@ -121,10 +121,11 @@ impl<T: Transport> Transport for TrustedPeers<T> {
     }
 
     async fn request(&self, peer: PublicKey, request: Vec<u8>) -> Result<Bytes, String> {
-        let decoded = Request::decode_bytes(&request)?;
+        // A list of requests does not decode, and holds no request for offers.
+        let decoded = Request::decode_bytes(&request);
         let response = self.transport.request(peer, request).await?;
         // A lower peer may have continued on another branch since it was listed.
-        if matches!(decoded, Request::Offers { .. })
+        if let Ok(decoded @ Request::Offers { .. }) = decoded
             && !self.is_holder(&peer)
             && let Ok(mut offers) =
                 decoded.open_response(&response).and_then(|payload| decode_payload::<Vec<Offer>>(&payload))

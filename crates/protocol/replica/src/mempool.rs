@@ -177,7 +177,9 @@ impl Mempool {
         let capacity = match context.validator {
             _ if self.sealer.has_pending_key_change || context.now.monotonic_ms < self.refusal_end_ms => 0,
             Some(lane) => self.lanes.compute_intake_capacity(lane),
-            None => context.peers.list_validators().next().map_or(0, |_| MAX_OBSERVER_INTAKE),
+            // A validator also has sessions with keys that it does not serve (N18).
+            None if context.peers.list_validators().any(|(_, _, peer)| peer.has_sent_message) => MAX_OBSERVER_INTAKE,
+            None => 0,
         };
         capacity.saturating_sub(self.count_unsealed())
     }

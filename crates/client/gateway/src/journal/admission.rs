@@ -44,6 +44,8 @@ enum ReturnCheck {
     Refused(Reason),
     /// The answer depends on the result of a pending payment or return, so no final one is proved.
     Undecided(&'static str),
+    /// It is too large if the lost returns with these entry numbers belong to its payment.
+    MayExceed(Vec<u64>),
 }
 
 pub fn build_reuse_error(id: &str, cause: String) -> GatewayError {
@@ -99,11 +101,16 @@ impl Database {
                     && record.stage.is_incoming()
                     && record.created_ms < candidate.created_ms
                 {
-                    // The payer has lost its journal, and may now pay until the later order expires.
-                    record.created_ms = candidate.created_ms;
-                    record.offered_transaction_ids = candidate.offered_transaction_ids;
-                    records.insert(record.reference, record.clone());
-                    reoffered_references.insert(record.reference);
+                    if candidate.decision.is_some() {
+                        // The later order is invalid. Its refusal does not decide the first one.
+                        *record = candidate;
+                    } else {
+                        // The payer has lost its journal, and may now pay until the later order expires.
+                        (record.created_ms, record.salt) = (candidate.created_ms, candidate.salt);
+                        record.offered_transaction_ids = candidate.offered_transaction_ids;
+                        records.insert(record.reference, record.clone());
+                        reoffered_references.insert(record.reference);
+                    }
                 }
                 admissions.push(admission);
                 continue;
@@ -140,6 +147,12 @@ impl Database {
                     ReturnCheck::Undecided(cause) => {
                         Err(ErrorCode::Unavailable.build_error(format!("{cause} in this journal; resend the return")))
                     }
+                    ReturnCheck::MayExceed(numbers) => Err(ErrorCode::CannotExclude.build_error(format!(
+                        "the journal has lost {} returns that may belong to the payment in return_of, such as entry {}; \
+                         resend those first",
+                        numbers.len(),
+                        numbers[0]
+                    ))),
                 }
             };
             let admission = admission.map(|Candidate(record, row)| {
@@ -259,6 +272,13 @@ impl Database {
                 original.amount
             );
             return Ok(ReturnCheck::Refused(Reason::new(reason::WRONG_AMOUNT, message)));
+        }
+        // An entry does not name the payment that it returns. Only this bank's own returns are debits.
+        let mut lost_returns = self.list_lost_returns(transfer)?;
+        lost_returns.retain(|entry| entry.height >= position.height);
+        let lost_amount: u128 = lost_returns.iter().map(|entry| u128::from(entry.amount.0)).sum();
+        if returned_amount + lost_amount > original.amount.into() {
+            return Ok(ReturnCheck::MayExceed(lost_returns.iter().map(|entry| entry.entry).collect()));
         }
         returned_amounts.insert(reference, returned_amount);
         Ok(ReturnCheck::Passed(position))

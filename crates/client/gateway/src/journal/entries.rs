@@ -134,6 +134,21 @@ impl Database {
         Ok(debits)
     }
 
+    /// The returns from `transfer.from` to `transfer.to` that have settled, and that `payments` has lost.
+    pub(super) fn list_lost_returns(&mut self, transfer: Transfer) -> Result<Vec<StatementEntry>> {
+        let sql = r#"SELECT entry FROM entries
+            WHERE account = ? AND debit_reference IS NOT NULL AND entry LIKE '%"operation":"return"%'"#;
+        let rows = self.query_rows(sql, &[Value::from_unsigned(transfer.from)])?;
+        let mut entries: Vec<StatementEntry> = rows.iter().map(|row| row[0].parse_json()).collect::<Result<_>>()?;
+        entries.retain(|entry| entry.counterparty == Some(transfer.to));
+        let records = self.load_records(entries.iter().map(|entry| to_payment_reference(entry.reference)))?;
+        entries.retain(|entry| {
+            let record = records.get(&to_payment_reference(entry.reference));
+            !record.is_some_and(|record| is_entry_of(record, transfer.from, entry))
+        });
+        Ok(entries)
+    }
+
     /// The indexed entries from `after_entry + 1` to `last_entry`, each with its payment if the journal has it.
     pub fn list_entries(
         &mut self,

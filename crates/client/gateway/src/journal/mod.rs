@@ -42,7 +42,9 @@ const SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS entries (
         account BIGINT NOT NULL, number BIGINT NOT NULL, debit_reference BYTEA, entry TEXT NOT NULL,
         PRIMARY KEY (account, number));
-    CREATE INDEX IF NOT EXISTS debits ON entries (debit_reference) WHERE debit_reference IS NOT NULL;";
+    CREATE INDEX IF NOT EXISTS debits ON entries (debit_reference) WHERE debit_reference IS NOT NULL;
+    CREATE INDEX IF NOT EXISTS return_debits ON entries (account)
+        WHERE debit_reference IS NOT NULL AND entry LIKE '%\"operation\":\"return\"%';";
 
 /// A journal serves one bank on one chain.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -391,3 +391,27 @@ async fn test_bug_3453_cancel_has_no_result_while_its_reference_cannot_be_search
     let list = &bytes[..size_of::<BinaryHeader>() + size_of::<SubmissionResult>()];
     assert_eq!(Outcome::from(decode_records::<SubmissionResult>(&node.chain_id, list).unwrap().1[0]), Outcome::Unknown);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn test_bug_3611_refusal_of_a_repeat_names_a_height_that_holds_the_settlement() {
+    let node = TestNode::new();
+    let api = node.serve_api().await;
+    // The other orders lengthen the time between the node's reads.
+    let build_other = |index: u128| OrderId { reference: Reference(index.to_le_bytes()), ..build_order(0, 900) };
+    let mut batch = Vec::from_iter((1..=2000).map(|index| sign_transfer(&node, build_other(index))));
+    for reference in 1..=100 {
+        let height = Height::from(reference);
+        let paid = [sign_transfer(&node, build_order(reference, height + 1))];
+        batch[0] = sign_transfer(&node, build_order(reference, 900));
+        let resend_until_refused = async {
+            loop {
+                let answer = api.submit_batch(&node.chain_id, &batch, NO_WAIT).await.unwrap();
+                if answer.outcomes[0] != Outcome::Pending {
+                    return answer;
+                }
+            }
+        };
+        let (answer, ()) = tokio::join!(resend_until_refused, node.finalize_block(&paid, Vec::new()));
+        assert_eq!((answer.height, answer.outcomes[0]), (height, Outcome::Refused(Refusal::UsedReference)));
+    }
+}

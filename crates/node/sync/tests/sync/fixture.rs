@@ -318,7 +318,7 @@ pub struct RunningSync {
 }
 
 impl RunningSync {
-    pub fn start(transport: &Arc<MockTransport>, options: SyncOptions) -> Self {
+    pub fn start(transport: &Arc<impl Transport>, options: SyncOptions) -> Self {
         let (sender, progress) = tokio::sync::watch::channel(SyncProgress::default());
         let sync = sync_state(Arc::clone(transport), options, sender);
         Self { task: tokio::spawn(async { sync.await.unwrap() }), progress }

@@ -466,6 +466,20 @@ async fn test_bug_3100_small_chunks_share_a_request() {
     assert_eq!(transport.count_chunk_requests(), 2 + 24);
 }
 
+#[tokio::test]
+async fn test_bug_3501_small_chunks_arrive_from_the_holders_of_a_trusted_header() {
+    let chain = TestChain::with_seed(4, MANY_BUCKETS_SEED);
+    let transport = MockTransport::new([build_honest_responder(&chain.open_server(4).await)]);
+    let header = chain.get_entry(3).finalized.block.header.clone();
+    let peers = Arc::new(qledger_sync::TrustedPeers::from_epoch_end(transport, header));
+    tokio::select! {
+        _ = peers.wait_for_header() => {}
+        never = peers.run_discovery() => match never {},
+    }
+    let mut sync = RunningSync::start(&peers, chain.build_sync_options(None));
+    chain.install_synced(sync.wait_for_result().await, 4);
+}
+
 /// Both windows of a state of version 2 are full.
 #[tokio::test(start_paused = true)]
 async fn test_bug_3470_manifest_may_exceed_the_response_limit() {

@@ -8,7 +8,7 @@ use crate::ExecutorState;
 use crate::context::Context;
 
 impl Execution {
-    /// Also true before the node reports a halt, so that a swap ends a dispute without delay.
+    /// Also true before the node reports a halt, so that a swap's target becomes healthy without delay.
     pub(super) fn is_halted(&self, context: &Context) -> bool {
         self.plan.has_failed_round || context.is_halted()
     }

@@ -50,9 +50,12 @@ impl Execution {
         context: &Context,
         outbox: &mut Outbox,
         declaration: &Signed<Declaration>,
+        is_disputed: bool,
     ) -> bool {
         let target = declaration.implementation;
-        let must_wait = !self.is_halted(context)
+        // A round without a dispute certificate may have failed only because of a delay.
+        let must_wait = !is_disputed
+            && !context.is_halted()
             && self.get_primary().is_some_and(|primary| self.is_healthy(context, primary))
             && !self.is_healthy(context, target);
         if must_wait && matches!(self.executors.get_state(target), None | Some(ExecutorState::Contradicted)) {

@@ -171,6 +171,8 @@ pub struct Fixture {
     pub peer_ids: Vec<ValidatorId>,
     /// While set, a block is not durable until the test delivers its `Event::Committed`.
     pub is_commit_deferred: bool,
+    /// While set, a new executor never completes its import.
+    pub is_import_hung: bool,
     /// While set, every batch signature fails.
     pub is_key_unavailable: bool,
     /// While set, it collects the signer's responses from the first precommit on, for the test to deliver.
@@ -217,6 +219,7 @@ impl Fixture {
             now,
             peer_ids: peer_ids.clone(),
             is_commit_deferred: false,
+            is_import_hung: false,
             is_key_unavailable: false,
             deferred_responses: None,
             effects: Vec::new(),
@@ -253,7 +256,7 @@ impl Fixture {
             }
             Effect::SealBatch(_) if self.is_key_unavailable => Some(Event::BatchSealed(None)),
             Effect::SealBatch(request) => Some(request.seal_batch(&CHAIN_ID, &derive_validator_key(request.lane))),
-            Effect::StartExecutor { executor, .. } => Some(Event::ExecutorReady(executor)),
+            Effect::StartExecutor { executor, .. } => (!self.is_import_hung).then_some(Event::ExecutorReady(executor)),
             Effect::Execute { executor, request, with_outputs } => {
                 let outputs = build_empty_outputs();
                 let (result, outputs) = (outputs.build_result(Hash::ZERO), with_outputs.then_some(outputs));

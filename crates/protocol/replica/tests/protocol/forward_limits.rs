@@ -56,6 +56,17 @@ fn validator_forward_that_exceeds_the_unreserved_capacity_is_refused() {
     assert_reserve_is_kept(1);
 }
 
+#[test]
+fn test_bug_3500_observer_has_intake_capacity_only_while_a_validator_serves_it() {
+    let mut observer = boot_node(OBSERVER);
+    assert_eq!(observer.get_status().intake_capacity, 0);
+    observer.deliver_height_claim(3, 0);
+    assert!(observer.get_status().intake_capacity > 0);
+    observer.deliver_event(Event::PeerDisconnected(get_validator_key(3)));
+    observer.deliver_event(Event::PeerConnected(get_validator_key(3)));
+    assert_eq!(observer.get_status().intake_capacity, 0);
+}
+
 /// An observer has no lane to fall back on, so it would repeat an oversized forward indefinitely.
 #[test]
 fn observer_splits_its_intake_into_forwards_that_an_idle_lane_accepts() {

@@ -43,6 +43,28 @@ fn swap_requires_the_operator_signature() {
 }
 
 #[test]
+fn test_bug_3431_swap_to_a_hung_target_waits_after_a_failed_round_without_a_dispute() {
+    for (failed_voters, expected_implementation) in [(&[0][..], 1), (&[0, 2, 3], 3)] {
+        let mut fixture = Fixture::boot_validator(VALIDATOR, Options::default());
+        let executors = fixture.take_effects(|effect| match effect {
+            Effect::StartExecutor { executor, .. } => Some(executor).filter(|id| id.implementation == 1),
+            _ => None,
+        });
+        fixture.deliver_event(Event::ExecutorCommitted { executor: executors[0], height: 0 });
+        fixture.is_import_hung = true;
+        fixture.complete_recovery();
+        fixture.advance_time(1000);
+        let block = build_empty_block(&fixture.tip, 2, fixture.now.unix_ms);
+        fixture.deliver_proposal(&block);
+        failed_voters.iter().for_each(|voter| fixture.deliver_failed_prevote(*voter, &block));
+        fixture.enter_round(3);
+        let declaration = Declaration { validator: VALIDATOR, implementation: 3, sequence: 1 };
+        fixture.deliver_event(Event::Swap(declaration.sign(&CHAIN_ID, &derive_operator_key(VALIDATOR))));
+        assert_eq!(fixture.get_status().implementation, Some(expected_implementation), "{failed_voters:?}");
+    }
+}
+
+#[test]
 fn swap_survives_a_restart_before_recovery_has_ended() {
     let mut fixture = Fixture::boot_validator(VALIDATOR, Options { record: Default::default(), ..Options::default() });
     let declaration = Declaration { validator: VALIDATOR, implementation: 3, sequence: 1 };
