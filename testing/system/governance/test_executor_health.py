@@ -190,7 +190,7 @@ def test_default_swap_avoids_a_cross_check_that_restarted_after_an_import_timeou
 def test_node_keeps_its_primary_while_the_named_target_hangs(target: str, fault: str) -> None:
     # Validator 0 keeps `tree` warm, and starts `sharded` only for the swap.
     with ExecutorFaultCluster() as cluster:
-        # After a round that a slow cross-check has failed, the node would apply the swap at once, as in a dispute (SW8).
+        # A round that fails for a slow cross-check is a dispute, in which the node applies a swap at once (SW8).
         cluster.configure_nodes({"replica.base_timeout_ms": 4000})
         start_network_with_fault(cluster, target, fault, [0])
         cluster.run_command(f"{SWAP_COMMAND} --to={target} --config=nodes/0/node.toml", expected_status=3)
