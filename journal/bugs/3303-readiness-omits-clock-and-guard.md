@@ -1,8 +1,8 @@
-# Bug 3303 (open): a node counts as ready although its block guard fails, and a spare although its clock is wrong
+# Bug 3303: a node counts as ready although its block guard fails, and a spare although its clock is wrong
 
 A model tester found it. It breaks G16 and C34.
 
-**How it shows** (measured).
+**How it showed** (measured).
 
 | On a healthy chain | Result |
 |---|---|
@@ -15,6 +15,16 @@ A model tester found it. It breaks G16 and C34.
 1. `check_readiness` (`crates/node/node/src/failover.rs`) ignores the clock check. The promoted replica starts without clock samples, and a halt gives it none.
 2. `find_voting_error` (`crates/protocol/replica/src/availability.rs`) has no case for `Refusal::GuardFailure` or `Refusal::Guard`. The block guard starts only at the first executed block, so a spare or joiner never tries it.
 
-**Possible fix,** not tried. Add the clock check and a trial of the block guard to the spare's checks, and report both refusals as voting errors.
+**Fix.**
 
-**Test.** `testing/system/failover/test_readiness_with_faulty_clock_or_guard.py`, three expected failures. They check the reported readiness, not the halt that follows.
+- The node tells the replica when its block guard has failed twice in a row, and when it answers again. Meanwhile a validator has the voting error `GuardFailure`, and neither it nor a joiner claims that it can vote.
+- A node with a remote signer starts the block guard without a block, and again every 2 s after a failure. So a spare tries it too.
+- A spare is not ready while that guard fails, or while the clock check finds its clock wrong.
+
+The two refusals are not counted, although that was the first idea: a healthy validator that lags gets `Refusal::GuardFailure` for a block that is no longer stored. A refused verdict has the alert `QledgerGuardRefused`.
+
+**Limits.** A spare reports a failing guard 2 s after its start, and a wrong clock after four new blocks. One that starts during a halt has no clock sample, and counts as ready, because requiring one would prevent the failover that ends the halt.
+
+**Test.** `testing/system/failover/test_readiness_with_faulty_clock_or_guard.py`. It checks the reported readiness, not the halt that followed.
+
+**Cost.** A spare runs one idle guard process.

@@ -110,7 +110,7 @@ impl World {
         let bug = self.scenario.bug.filter(|bug| bug.implementation == executor.implementation && !is_patched);
         let completion = if bug.is_some_and(|bug| bug.kind == BugKind::BadImport && self.now_ms >= bug.start_ms) {
             self.coverage.increment_count(Counter::BadImport);
-            Event::ExecutorContradicted { executor, height: self.nodes[node].disk.get_height() }
+            Event::ExecutorContradicted { executor, height: self.nodes[node].disk.get_height(), value: None }
         } else {
             Event::ExecutorReady(executor)
         };
@@ -236,10 +236,15 @@ impl World {
         }
         let contradicted = self.nodes[node].get_process().executors.extract_if(.., |_, model| {
             model.queued = None;
-            model.pending.take().is_some_and(|pending| pending.block_hash == value.block_hash && pending != value)
+            model.pending = model.pending.filter(|pending| pending.block_hash == value.block_hash && *pending != value);
+            model.pending.is_some()
         });
-        for (executor, _) in contradicted.collect::<Vec<_>>() {
-            self.schedule_event(node, 1, Event::ExecutorContradicted { executor, height: certificate.height });
+        for (executor, model) in contradicted.collect::<Vec<_>>() {
+            self.schedule_event(
+                node,
+                1,
+                Event::ExecutorContradicted { executor, height: certificate.height, value: model.pending },
+            );
         }
     }
 

@@ -4,15 +4,21 @@ import pytest
 
 from cluster import Cluster
 from cluster_failover import NodePair
-from polling import poll_until, wait_for_value
+from polling import SETUP_TIMEOUT_S, poll_until, wait_for_value
 from process_faults import build_fixed_clock_environment
-from regression import check_regression, mark_known_bug
+from regression import check_regression
 
 FAILING_GUARD_SETTINGS = {"guard.path": "/bin/false"}
 
 
+def wait_for_problem(cluster: Cluster, index: int, cause: str) -> None:
+    """A node needs several clock samples, or two failures of its guard."""
+    is_reported = poll_until(lambda: cause in (cluster.get_status(index, "problem") or ""), SETUP_TIMEOUT_S)
+    with check_regression():
+        assert is_reported, cluster.get_status(index, "problem")
+
+
 @pytest.mark.bug(3303)
-@mark_known_bug(3303)
 @pytest.mark.parametrize("fault", ["clock", "guard"])
 def test_spare_that_could_not_vote_is_not_ready(fault: str) -> None:
     with Cluster(account_count=16) as cluster:
@@ -21,13 +27,13 @@ def test_spare_that_could_not_vote_is_not_ready(fault: str) -> None:
         cluster.start_network()
         cluster.start_nodes(pair.spare, environment=build_fixed_clock_environment("-60s") if fault == "clock" else {})
         cluster.wait_for_blocks(pair.spare, 20)
+        wait_for_problem(cluster, pair.spare, fault)
         is_ready = poll_until(lambda: cluster.get_metric(pair.spare, "spare_ready") == 1, 10)
         with check_regression():
             assert not is_ready
 
 
 @pytest.mark.bug(3303)
-@mark_known_bug(3303)
 def test_validator_whose_block_guard_fails_is_not_ready() -> None:
     with Cluster(account_count=16) as cluster:
         validator = NodePair(cluster, 3).primary
@@ -35,6 +41,7 @@ def test_validator_whose_block_guard_fails_is_not_ready() -> None:
         cluster.start_nodes(*cluster.indexes)
         wait_for_value(lambda: "the block guard gave no verdict" in cluster.read_log(validator))
         cluster.wait_for_blocks(validator, 10)
+        wait_for_problem(cluster, validator, "guard")
         is_ready = poll_until(lambda: cluster.is_ready(validator), 10)
         with check_regression():
             assert not is_ready

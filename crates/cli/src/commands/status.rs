@@ -189,6 +189,10 @@ fn print_votes(votes: &VoteReport, total_stake: u64) {
             .map(|(name, stake)| format!("{name} {}", format_share(*stake, total_stake)))
             .collect();
         print_line!("  {:>6}  block {:.8}: {result}", format_share(support.stake, total_stake), support.block_hash);
+        if support.validators.is_empty() {
+            print_line!("          from an executor of this node, and in no prevote");
+            continue;
+        }
         print_line!("          from {}", shares.join(", "));
         support.shortfalls.iter().for_each(|shortfall| print_line!("          {shortfall}"));
     }

@@ -103,7 +103,7 @@ export function renderVotes(halt, isObserver) {
 
   const formatStake = ({ stake, evaluation }) => formatShare(stake, evaluation.total_stake);
   const listVoters = (report) => halt.implementations.filter((name) => report.stake_by_implementation[name] > 0);
-  const formatResult = (report) => `${listVoters(report).join(" + ")} (${formatStake(report)})`;
+  const formatResult = (report) => `${listVoters(report).join(" + ") || "an executor of this node"} (${formatStake(report)})`;
   const disputes = halt.disputes.map(({ height, results }) => [formatInteger(height), results.map(formatResult).join(" against ")]);
   const emptyText = isObserver ? "Unknown: an observer gets no votes." : "None at a finalized height.";
   setChildren("disputes", [createTable(["Height", "Results"], disputes, emptyText)]);

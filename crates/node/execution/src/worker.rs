@@ -174,14 +174,19 @@ struct Contradiction {
     height: Height,
     actual: String,
     expected: String,
+    /// Set if the executor executed the certified block.
+    value: Option<Box<Value>>,
 }
 
-fn compare_with_certificate<T: PartialEq + std::fmt::Debug>(height: Height, actual: T, expected: T) -> Result<()> {
-    ensure!(
-        actual == expected,
-        Contradiction { height, actual: format!("{actual:?}"), expected: format!("{expected:?}") }
-    );
-    Ok(())
+fn compare_with_certificate<T: PartialEq + std::fmt::Debug>(
+    height: Height,
+    actual: T,
+    expected: T,
+) -> Result<(), Contradiction> {
+    if actual == expected {
+        return Ok(());
+    }
+    Err(Contradiction { height, actual: format!("{actual:?}"), expected: format!("{expected:?}"), value: None })
 }
 
 fn run_worker(options: &WorkerOptions, shared: &Shared, predecessor: Option<Arc<Shared>>) {
@@ -195,7 +200,9 @@ fn run_worker(options: &WorkerOptions, shared: &Shared, predecessor: Option<Arc<
     let (executor, reason) = (options.executor, format!("{error:#}"));
     tracing::error!(implementation = options.name, reason, "executor stopped");
     (options.send_event)(match error.downcast_ref() {
-        Some(&Contradiction { height, .. }) => Event::ExecutorContradicted { executor, height },
+        Some(Contradiction { height, value, .. }) => {
+            Event::ExecutorContradicted { executor, height: *height, value: value.as_deref().copied() }
+        }
         None => Event::ExecutorFailed { executor, reason },
     });
 }
@@ -354,7 +361,8 @@ impl<'a> Follower<'a> {
         let certified = first.certificate.value;
         if let Some(pending) = self.pending.take_if(|pending| pending.block_hash == certified.block_hash) {
             self.height += 1;
-            compare_with_certificate(self.height, pending.result, certified.result)?;
+            compare_with_certificate(self.height, pending.result, certified.result)
+                .map_err(|contradiction| Contradiction { value: Some(pending.into()), ..contradiction })?;
             self.process.commit_block()?;
             (self.options.send_event)(Event::ExecutorCommitted {
                 executor: self.options.executor,
@@ -372,7 +380,7 @@ impl<'a> Follower<'a> {
             (self.process.apply_write_set(&merged)?, expected_root)
         };
         (self.options.record_duration)("apply", start.elapsed());
-        compare_with_certificate(self.height, root, expected_root)
+        Ok(compare_with_certificate(self.height, root, expected_root)?)
     }
 
     /// Advances `self.height` over `first` and some later blocks. Returns their write set and its certified root.

@@ -13,6 +13,7 @@ use crate::error::{ConnectionError, run_with_timeout};
 use crate::handshake::{Connection, negotiate_session, read_hello, write_hello};
 use crate::network::{Context, increase_counter};
 use crate::serve::serve_requests;
+use crate::signing_queue::Priority;
 use crate::socket::get_source;
 use crate::wire::{Purpose, Refusal};
 
@@ -82,8 +83,13 @@ async fn accept_connection(
     remote_address: SocketAddr,
 ) -> Result<(), ConnectionError> {
     let shared = &context.shared;
-    let (mut stream, peer) = shared.get_identity().tls.accept_connection(socket).await?;
-    let (role, source) = (shared.peers.read().get_role(&peer), get_source(remote_address));
+    let source = get_source(remote_address);
+    let is_bulk_expected = shared.peers.read().iterate_open_sessions().any(|session| {
+        !session.is_dialer && !session.bulk.is_attached() && get_source(session.remote_address) == source
+    });
+    let priority = if is_bulk_expected { Priority::InboundBulk } else { Priority::Inbound };
+    let (mut stream, peer) = shared.get_identity().tls.accept_connection(socket, priority).await?;
+    let role = shared.peers.read().get_role(&peer);
     if role != Role::Unknown {
         shared.handshake_limiter.release_slot(&source);
     }

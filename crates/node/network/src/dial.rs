@@ -144,7 +144,7 @@ async fn dial_control(
     key: &mut Option<PublicKey>,
 ) -> Result<(), ConnectionError> {
     let shared = &context.shared;
-    let (stream, peer) = authenticate_address(shared, address, expected_key).await?;
+    let (stream, peer) = authenticate_address(shared, address, expected_key, Purpose::Control).await?;
     *key = Some(peer);
     let handshake = async {
         {
@@ -186,7 +186,7 @@ pub(crate) async fn open_connection(
 ) -> Result<Connection, ConnectionError> {
     let (mut addresses, mut attempts, mut first_error) = (addresses.iter(), FuturesUnordered::new(), None);
     let authenticated = loop {
-        attempts.extend(addresses.next().map(|address| authenticate_address(shared, address, Some(peer))));
+        attempts.extend(addresses.next().map(|address| authenticate_address(shared, address, Some(peer), purpose)));
         match tokio::time::timeout(shared.extend_timeout(FALLBACK_DELAY_MS), attempts.next()).await {
             Ok(Some(Ok(authenticated))) => break authenticated,
             Ok(Some(Err(error))) => first_error = first_error.or(Some(error)),
@@ -203,6 +203,7 @@ async fn authenticate_address(
     shared: &Shared,
     address: &str,
     expected_key: Option<PublicKey>,
+    purpose: Purpose,
 ) -> Result<(Stream, PublicKey), ConnectionError> {
     let (mut hosts, mut handshake_error) = (shared.resolver.resolve_address(address).await?, None);
     loop {
@@ -210,7 +211,7 @@ async fn authenticate_address(
             Ok(connected) => connected,
             Err(error) => return Err(handshake_error.unwrap_or(error.into())),
         };
-        match run_handshake_step(shared, authenticate_listener(shared, socket, expected_key)).await {
+        match run_handshake_step(shared, authenticate_listener(shared, socket, expected_key, purpose)).await {
             Ok(authenticated) => return Ok(authenticated),
             Err(error) => handshake_error = Some(error),
         }

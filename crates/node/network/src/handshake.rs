@@ -9,6 +9,7 @@ use crate::VersionRange;
 use crate::error::ConnectionError;
 use crate::network::{Context, Shared};
 use crate::session::start_session;
+use crate::signing_queue::Priority;
 use crate::tls::Stream;
 use crate::wire::{self, Decision, Hello, Purpose, Refusal};
 
@@ -59,8 +60,10 @@ pub(crate) async fn authenticate_listener(
     shared: &Shared,
     socket: TcpStream,
     expected_key: Option<PublicKey>,
+    purpose: Purpose,
 ) -> Result<(Stream, PublicKey), ConnectionError> {
-    let (stream, actual) = shared.get_identity().tls.open_connection(socket).await?;
+    let priority = if matches!(purpose, Purpose::Bulk { .. }) { Priority::OutboundBulk } else { Priority::Outbound };
+    let (stream, actual) = shared.get_identity().tls.open_connection(socket, priority).await?;
     match expected_key {
         Some(expected) if expected != actual => Err(ConnectionError::Key { expected, actual }),
         _ => Ok((stream, actual)),

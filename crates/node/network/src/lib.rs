@@ -21,6 +21,7 @@ mod reverse;
 mod semaphore_map;
 mod serve;
 mod session;
+mod signing_queue;
 mod socket;
 #[cfg(test)]
 mod tests;

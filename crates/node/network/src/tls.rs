@@ -1,6 +1,7 @@
 //! TLS 1.3 with raw Ed25519 public keys (RFC 7250) on both sides.
 
 use std::io::{self, Read, Write};
+use std::pin::Pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -20,6 +21,7 @@ use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use crate::error::ConnectionError;
+use crate::signing_queue::{Priority, SigningQueue, record_signature};
 use crate::socket::Socket;
 
 /// Boxed, because the TLS state takes over 1 KiB and futures hold several copies of their arguments.
@@ -35,6 +37,8 @@ pub type BlockingServerStream = StreamOwned<ServerConnection, std::net::TcpStrea
 pub struct Tls {
     acceptor: TlsAcceptor,
     connector: TlsConnector,
+    /// `None` for a key in memory.
+    signing_queue: Option<SigningQueue>,
 }
 
 impl Tls {
@@ -46,6 +50,7 @@ impl Tls {
         use aws_lc_rs::cipher_suite::{TLS13_AES_128_GCM_SHA256, TLS13_CHACHA20_POLY1305_SHA256};
         let cipher_suites = vec![TLS13_AES_128_GCM_SHA256, TLS13_CHACHA20_POLY1305_SHA256];
         let provider = Arc::new(CryptoProvider { cipher_suites, ..aws_lc_rs::default_provider() });
+        let signing_queue = key.may_block().then(SigningQueue::default);
         let identity = Arc::new(CertifiedKey::new(
             vec![[PUBLIC_KEY_PREFIX, &public_key.0].concat().into()],
             Arc::new(HandshakeKey(key)),
@@ -65,16 +70,36 @@ impl Tls {
             .with_custom_certificate_verifier(verifier)
             .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(identity)));
         client.resumption = Resumption::disabled();
-        Ok(Self { acceptor: Arc::new(server).into(), connector: Arc::new(client).into() })
+        Ok(Self { acceptor: Arc::new(server).into(), connector: Arc::new(client).into(), signing_queue })
     }
 
-    pub(crate) async fn accept_connection(&self, socket: TcpStream) -> Result<(Stream, PublicKey), ConnectionError> {
-        identify_peer(Box::pin(self.acceptor.accept(Socket::new(socket)?)).await?.into())
+    async fn run_handshake<T: Into<TlsStream<Socket>> + Send + 'static>(
+        &self,
+        handshake: Pin<Box<impl Future<Output = io::Result<T>> + Send + 'static>>,
+        priority: Priority,
+    ) -> Result<(Stream, PublicKey), ConnectionError> {
+        let stream = match &self.signing_queue {
+            Some(queue) => Box::pin(queue.run_handshake(handshake, priority)).await?,
+            None => handshake.await?,
+        };
+        identify_peer(stream.into())
     }
 
-    pub(crate) async fn open_connection(&self, socket: TcpStream) -> Result<(Stream, PublicKey), ConnectionError> {
+    pub(crate) async fn accept_connection(
+        &self,
+        socket: TcpStream,
+        priority: Priority,
+    ) -> Result<(Stream, PublicKey), ConnectionError> {
+        self.run_handshake(Box::pin(self.acceptor.accept(Socket::new(socket)?)), priority).await
+    }
+
+    pub(crate) async fn open_connection(
+        &self,
+        socket: TcpStream,
+        priority: Priority,
+    ) -> Result<(Stream, PublicKey), ConnectionError> {
         let name = ServerName::from(socket.peer_addr()?.ip());
-        identify_peer(Box::pin(self.connector.connect(name, Socket::new(socket)?)).await?.into())
+        self.run_handshake(Box::pin(self.connector.connect(name, Socket::new(socket)?)), priority).await
     }
 
     /// `timeout` applies to the whole handshake, and to each later read and write.
@@ -175,6 +200,7 @@ impl rustls::sign::SigningKey for HandshakeKey {
 
 impl rustls::sign::Signer for HandshakeKey {
     fn sign(&self, message: &[u8]) -> Result<Vec<u8>, Error> {
+        record_signature();
         self.0.sign_message(message).map(|signature| signature.0.into()).map_err(|error| Error::General(error.0))
     }
 

@@ -126,6 +126,7 @@ fn check_readiness(node: &Node, signer: &RemoteSigner, state: &SignerState) -> R
         describe_hash(&own),
         describe_hash(expected)
     );
+    status.spare_error.map_or(Ok(()), Err)?;
     node.get_spare_problem().map_or(Ok(()), |problem| Err(anyhow::Error::msg(problem)))
 }
 

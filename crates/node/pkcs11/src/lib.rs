@@ -113,6 +113,18 @@ impl std::fmt::Debug for TokenKey {
     }
 }
 
+/// The only slot that matches. An unreadable slot is skipped, because its token may be unrelated to the key.
+fn select_slot(mut slots: Vec<Slot>, is_match: impl Fn(Slot) -> Result<bool>) -> Result<Slot> {
+    let mut failure = String::new();
+    slots.retain(|slot| {
+        is_match(*slot)
+            .inspect_err(|error| failure = format!("; slot {slot} is unreadable: {error:#}"))
+            .unwrap_or(false)
+    });
+    let [slot] = slots[..] else { bail!("{} tokens match the PKCS#11 URI, expected 1{failure}", slots.len()) };
+    Ok(slot)
+}
+
 struct Token {
     uri: KeyUri,
     uri_text: String,
@@ -144,8 +156,7 @@ impl Token {
     }
 
     fn find_slot(&self, library: &Pkcs11) -> Result<Slot> {
-        let mut slots = Vec::new();
-        for slot in library.get_slots_with_initialized_token()? {
+        select_slot(library.get_slots_with_token()?, |slot| {
             let information = library.get_token_info(slot)?;
             let fields = [
                 (&self.uri.token, information.label()),
@@ -153,12 +164,9 @@ impl Token {
                 (&self.uri.manufacturer, information.manufacturer_id()),
                 (&self.uri.model, information.model()),
             ];
-            if fields.iter().all(|(expected, actual)| expected.as_ref().is_none_or(|expected| expected == actual)) {
-                slots.push(slot);
-            }
-        }
-        let [slot] = slots[..] else { bail!("{} tokens match the PKCS#11 URI, expected 1", slots.len()) };
-        Ok(slot)
+            Ok(information.token_initialized()
+                && fields.iter().all(|(expected, actual)| expected.as_ref().is_none_or(|expected| expected == actual)))
+        })
     }
 
     fn open_session(&mut self, module: &Module, open: fn(&Pkcs11, Slot) -> Result<Session, Error>) -> Result<Session> {
@@ -199,5 +207,25 @@ impl Token {
             let (session, handle) = &module.signing_sessions[&token.uri_text];
             Ok(session.sign(&Mechanism::Eddsa(EddsaParams::new(EddsaSignatureScheme::Pure)), *handle, message)?)
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn test_bug_3124_unreadable_slot_is_skipped() {
+        let select_id = |matching_ids: &[u64]| {
+            let slots = Vec::from_iter((0..3u64).map(|id| Slot::try_from(id).unwrap()));
+            let is_match = |slot: Slot| {
+                ensure!(slot.id() != 0, "token not recognized");
+                Ok(matching_ids.contains(&slot.id()))
+            };
+            select_slot(slots, is_match).map(|slot| slot.id()).map_err(|error| error.to_string())
+        };
+        assert_eq!(select_id(&[2]), Ok(2));
+        assert!(select_id(&[1, 2]).unwrap_err().starts_with("2 tokens match"));
+        assert!(select_id(&[]).unwrap_err().ends_with("slot 0 is unreadable: token not recognized"));
     }
 }

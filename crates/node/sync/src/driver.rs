@@ -1,6 +1,7 @@
 //! Runs the state sync's actions on a transport and a file.
 
 use std::collections::BTreeSet;
+use std::io::ErrorKind;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -56,7 +57,8 @@ struct Context<T> {
     file: RwLock<Option<(Attempt, PartialCheckpoint)>>,
 }
 
-/// Downloads a certified checkpoint above the local height, or returns `None` if fetching blocks is better.
+/// Downloads a certified checkpoint above the local height, or returns `None` if fetching blocks is better, as when
+/// the disk cannot hold the checkpoint.
 /// Without a local height it never returns `None`.
 pub async fn sync_state<T: Transport>(
     transport: Arc<T>,
@@ -78,7 +80,13 @@ pub async fn sync_state<T: Transport>(
     let resume_height = PartialCheckpoint::read_height(&context.path);
     let local_height = (options.get_local_height)();
     let mut machine = Machine::new(chain.with_restart(options.restart), options.settings, local_height, resume_height);
-    let height = run_machine(&mut machine, &context, &progress, &options.get_local_height).await?;
+    let height = match run_machine(&mut machine, &context, &progress, &options.get_local_height).await {
+        Err(StateError::Io { path, error }) if error.kind() == ErrorKind::StorageFull && local_height.is_some() => {
+            tracing::error!(path = %path.display(), %error, "cannot download a state, so the node fetches blocks");
+            None
+        }
+        result => result?,
+    };
 
     let path = context.path.clone();
     run_blocking(move || context.close_file(height.is_some())).await?;
@@ -199,8 +207,9 @@ impl<T: Transport> Context<T> {
         let mut slot = self.file.write();
         let file = PartialCheckpoint::open(&self.path, manifest, state_root)?;
         let (_, file) = slot.insert((attempt, file.with_local_checkpoint(self.local_checkpoint.clone())));
-        let missing: BTreeSet<u32> =
-            file.list_missing_chunks(self.thread_count)?.into_iter().map(|index| index as u32).collect();
+        let missing = file.list_missing_chunks(self.thread_count)?;
+        file.check_free_space(&missing)?;
+        let missing: BTreeSet<u32> = missing.into_iter().map(|index| index as u32).collect();
         Ok(Event::FileOpened { attempt, chunk_lengths: file.list_chunk_lengths(), missing })
     }
 

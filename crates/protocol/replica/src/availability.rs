@@ -17,6 +17,8 @@ pub enum VotingError {
     SignerUnavailable,
     #[error("its key cannot sign; the node's log has the cause")]
     KeyFailure,
+    #[error("its block guard keeps failing; the node's log has the cause")]
+    GuardFailure,
     #[error("its executor contradicted a certificate; run `qledger swap`")]
     Diverged,
     #[error("its signer is recovering, and needs answers from more validators")]
@@ -62,6 +64,7 @@ pub(crate) fn find_voting_error(replica: &Replica) -> Option<VotingError> {
     Some(match signer.get_status().filter(|_| !signer.is_overdue(context)) {
         None => VotingError::SignerUnavailable,
         _ if signer.has_key_failure() => VotingError::KeyFailure,
+        _ if signer.is_block_guard_failing => VotingError::GuardFailure,
         _ if execution.is_diverged() => VotingError::Diverged,
         _ if replica.recovery.is_waiting_for_archive(context) => VotingError::ArchiveUnchecked,
         Some(status) if status.highest_parent.height > context.tip.height => VotingError::SignerAhead,
@@ -80,9 +83,18 @@ pub(crate) fn find_voting_error(replica: &Replica) -> Option<VotingError> {
     })
 }
 
+/// G16: what would keep this observer from voting with a validator's key. A halt gives no clock samples, so an
+/// unconfirmed clock is no error.
+pub(crate) fn find_spare_error(replica: &Replica) -> Option<VotingError> {
+    if replica.signer.is_block_guard_failing {
+        return Some(VotingError::GuardFailure);
+    }
+    replica.clock_check.is_clock_wrong(replica.context.now).then_some(VotingError::WrongClock)
+}
+
 /// What this node claims in its status messages. A closed round ends without any repair, so it does not count.
 /// Nor do missing batches, because the validator could vote for another block.
-/// An observer claims that its signer and its clock would let it vote after an addition of its key.
+/// An observer claims that its signer, guard and clock would let it vote after an addition of its key.
 pub(crate) fn can_vote(replica: &Replica) -> bool {
     match replica.context.validator {
         Some(_) => {
@@ -93,6 +105,7 @@ pub(crate) fn can_vote(replica: &Replica) -> bool {
                 .signer
                 .get_status()
                 .is_some_and(|status| status.has_complete_record && status.state != State::Recovering)
+                && !replica.signer.is_block_guard_failing
                 && replica.clock_check.is_clock_confirmed(replica.context.now)
         }
     }

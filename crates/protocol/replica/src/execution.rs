@@ -153,12 +153,14 @@ impl Execution {
         self.candidates.retain_blocks(is_needed);
     }
 
-    /// Discards the results of `height`, and stops the executors that contradict `value`.
-    pub fn finalize_value(&mut self, outbox: &mut Outbox, height: Height, value: &Value) {
+    /// Discards the results of `height`, and stops the executors that contradict `value`. Returns their values.
+    pub fn finalize_value(&mut self, outbox: &mut Outbox, height: Height, value: &Value) -> Vec<Value> {
         self.plan.start_height();
         self.first_difference = None;
-        for executor in self.executors.finalize_value(value) {
-            self.contradict_executor(outbox, executor, height);
+        let contradicted = self.executors.finalize_value(value);
+        for (executor, _) in &contradicted {
+            self.contradict_executor(outbox, *executor, height);
         }
+        contradicted.into_iter().map(|(_, wrong_value)| wrong_value).collect()
     }
 }

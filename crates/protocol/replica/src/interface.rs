@@ -277,6 +277,12 @@ pub enum Event {
     ExecutorContradicted {
         executor: ExecutorId,
         height: Height,
+        /// What it computed for the certified block. `None` after an import or a write set.
+        value: Option<qledger_types::Value>,
+    },
+    /// The block guard has failed repeatedly, or has answered again.
+    BlockGuardChecked {
+        is_failing: bool,
     },
     /// The node has started this implementation's program as a test. `rule_version` is `None` if that failed.
     ProgramChecked {

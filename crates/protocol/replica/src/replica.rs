@@ -303,9 +303,13 @@ impl Replica {
             }
             Event::ExecutorCommitted { executor, height } => self.execution.record_commit(executor, height),
             Event::ExecutorFailed { executor, reason } => self.execution.record_failure(context, executor, reason),
-            Event::ExecutorContradicted { executor, height } => {
+            Event::ExecutorContradicted { executor, height, value } => {
                 self.execution.contradict_executor(outbox, executor, height);
+                if let Some(value) = value {
+                    self.consensus.record_contradiction(height, value);
+                }
             }
+            Event::BlockGuardChecked { is_failing } => self.signer.is_block_guard_failing = is_failing,
             Event::ProgramChecked { implementation, rule_version } => {
                 self.execution.program_versions.insert(implementation, rule_version);
             }

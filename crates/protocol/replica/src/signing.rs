@@ -42,6 +42,8 @@ pub(crate) struct SignerClient {
     has_failed_seal: bool,
     /// The key's latest failure, until it signs again.
     key_failure: Option<String>,
+    /// The latest [`crate::Event::BlockGuardChecked`].
+    pub is_block_guard_failing: bool,
     /// The tip's incarnation. A signer in another one is only moved.
     incarnation: Incarnation,
     /// What a signer of an earlier incarnation may need to verify the manifest, and to vote after it.
@@ -67,6 +69,7 @@ impl SignerClient {
             wait_start_ms: None,
             has_failed_seal: false,
             key_failure: None,
+            is_block_guard_failing: false,
             incarnation: context.get_incarnation(),
             restart_memberships: restart
                 .map(|restart| restart.previous_membership)

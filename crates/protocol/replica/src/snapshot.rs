@@ -73,6 +73,7 @@ pub(crate) fn build_status(replica: &Replica, now: Now) -> ReplicaStatus {
         is_swap_revoked: execution.is_swap_revoked(context),
         program_versions: execution.program_versions.clone(),
         backlog_count: mempool.get_backlog_count(),
+        spare_error: crate::availability::find_spare_error(replica),
         is_unserved: mempool.is_unserved(context, now.monotonic_ms),
         intake_capacity: mempool.compute_intake_capacity(context),
         disputed_block: disputed.and_then(|support| execution.get_request(&support.block_hash).cloned()),

@@ -72,6 +72,8 @@ pub struct ReplicaStatus {
     pub is_abstaining: bool,
     /// `None` for a validator that votes, and for an observer.
     pub voting_error: Option<crate::VotingError>,
+    /// Why this node, as a spare, could not vote after an assignment of the signer (G16).
+    pub spare_error: Option<crate::VotingError>,
     pub executors: Vec<ExecutorStatus>,
     /// Those that have sent a message on their current connection.
     pub connected_validators: Vec<ValidatorId>,
@@ -103,7 +105,8 @@ pub struct ReplicaStatus {
     pub current_votes: VoteSummary,
     /// The last finalized height, late prevotes included.
     pub previous_votes: Option<VoteSummary>,
-    /// The latest finalized heights (at most 16) at which validators disagreed about a block's result.
+    /// The latest finalized heights (at most 16) at which validators, or an executor of this node, disagreed about a
+    /// block's result.
     pub disputes: Vec<VoteSummary>,
     /// The first block of `current_votes`, if the height has a valid or disputed block and its batches are held.
     pub disputed_block: Option<Arc<crate::ExecutionRequest>>,

@@ -2,12 +2,14 @@
 //!
 //! Callers add the path to an error.
 
+mod free_space;
 mod page_cache;
 
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::Path;
 
+pub use free_space::{allocate_file, check_free_space};
 pub use page_cache::{evict_pages, read_around_bad_sectors, rewrite_durably};
 
 /// Syncs a file or a directory.
@@ -33,16 +35,6 @@ pub fn write_atomically(path: &Path, bytes: &[u8]) -> io::Result<()> {
     file.write_all(bytes)?;
     file.sync_data()?;
     rename_durably(&temporary_path, path)
-}
-
-/// Sets the length of a file, and reserves its blocks if the file system can. That makes later writes about 30% faster.
-pub fn allocate_file(file: &File, length: u64) -> io::Result<()> {
-    // SAFETY: the descriptor is open and no memory is passed. After a failure, the writes report a full disk.
-    #[cfg(target_os = "linux")]
-    unsafe {
-        libc::fallocate(std::os::fd::AsRawFd::as_raw_fd(file), 0, 0, length as _);
-    }
-    file.set_len(length)
 }
 
 /// Starts writing dirty pages without waiting, so that a later sync has little left to do. A `length` of 0 extends

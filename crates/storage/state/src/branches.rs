@@ -9,6 +9,7 @@ use tempfile::TempPath;
 use zerocopy::IntoBytes;
 
 use crate::export::{WRITE_SPAN_BYTES, compute_file_checksum, create_import_file};
+use crate::piece::RECORD_BYTES;
 use crate::shard::{BRANCH_DEPTH, SHARD_BRANCHES};
 use crate::state::Head;
 use crate::{CertifiedState, Layout, StateError, StateSummary};
@@ -98,6 +99,9 @@ impl CertifiedState {
 
         let layout = frozen.build_layout(&summary, holds.get_slot_count());
         let file = create_import_file(checkpoint.get_path())?;
+        let root_bytes = roots.iter().map(|roots| roots.as_bytes().len()).sum::<usize>();
+        let byte_count = layout.count_file_bytes() - layout.account_count as usize * RECORD_BYTES + root_bytes;
+        qledger_files::check_free_space(file.as_file(), byte_count as u64).map_err(StateError::wrap_io(file.path()))?;
         let (mut writer, mut hasher) =
             (BufWriter::with_capacity(WRITE_SPAN_BYTES, file.as_file()), crc32fast::Hasher::new());
         let mut write_bytes = |bytes: &[u8]| {

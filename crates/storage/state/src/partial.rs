@@ -64,6 +64,13 @@ impl PartialCheckpoint {
         self
     }
 
+    /// Fails unless the disk holds the parts of the `missing` chunks. A whole file is allocated already.
+    pub fn check_free_space(&self, missing: &[usize]) -> Result<(), StateError> {
+        let Destination::Split(state) = &self.destination else { return Ok(()) };
+        let check_space = || qledger_files::check_free_space(&File::open(&self.path)?, state.count_new_bytes(missing));
+        check_space().map_err(StateError::wrap_io(&self.path))
+    }
+
     /// The height that the file at `path` was last opened for, if there is such a file. Not verified.
     pub fn read_height(path: &Path) -> Option<Height> {
         if has_manifest_magic(path) {

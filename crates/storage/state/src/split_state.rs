@@ -1,7 +1,7 @@
 //! Stores a large state as the parts of an incremental checkpoint. Keys and values are in different parts, so a rewrite
 //! of values frees the old ones, and no file is too large for a group's redundancy.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
@@ -135,6 +135,16 @@ impl SplitState {
         let piece = self.local_checkpoint.as_ref()?.pieces.get(index)?.first()?;
         (extent.kind == PieceKind::Keys && piece.kind == PieceKind::Keys && piece.length as usize == extent.length)
             .then_some(piece)
+    }
+
+    /// The size of the absent parts that the `missing` chunks need, if the local checkpoint's keys have not changed.
+    pub fn count_new_bytes(&self, missing: &[usize]) -> u64 {
+        let list_extents = |&index: &usize| {
+            self.extents[index].iter().filter(move |extent| self.find_local_keys(index, extent).is_none())
+        };
+        let file_indexes = BTreeSet::from_iter(missing.iter().flat_map(list_extents).map(|extent| extent.file_index));
+        let absent_indexes = file_indexes.into_iter().filter(|index| !self.build_part_path(*index).exists());
+        absent_indexes.map(|index| self.parts[index].1 as u64).sum()
     }
 
     /// Lists only the chunks that are written. Returns the paths of the own parts that it lists.

@@ -73,6 +73,7 @@ fn compare_executors(block: &SavedBlock, programs: &BTreeMap<String, Program>) {
     print_line!("\nThe validators voted:");
     for support in export.votes.results.iter().filter(|support| support.block_hash == export.block_hash) {
         let share = format_share(support.evaluation.voted_stake, support.evaluation.total_stake);
+        let share = if support.validators.is_empty() { "none".into() } else { share };
         print_line!("  {share:<10} {}", support.result.map_or("no result".into(), format_result));
     }
 

@@ -36,6 +36,7 @@ impl From<VotingError> for ApiError {
             error,
             VotingError::SignerUnavailable
                 | VotingError::KeyFailure
+                | VotingError::GuardFailure
                 | VotingError::Diverged
                 | VotingError::ExecutorFailing
                 | VotingError::ExecutorCrashing

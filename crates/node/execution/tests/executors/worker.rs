@@ -296,14 +296,15 @@ pub fn partial_executor_waits_for_the_state_and_catches_up() {
 }
 
 pub fn reports_each_kind_of_contradiction() {
-    let expect_contradiction = |fixture: Fixture, expected: Height| {
+    let expect_contradiction = |fixture: Fixture, expected: Height, has_value: bool| {
         let event = fixture.receive_event();
-        assert!(matches!(event, Event::ExecutorContradicted { height, .. } if height == expected), "{event:?}");
+        let Event::ExecutorContradicted { height, value, .. } = event else { panic!("{event:?}") };
+        assert_eq!((height, value.is_some()), (expected, has_value));
     };
     for height in [0, 3] {
         let mut chain = Chain::new(3);
         chain.state_roots[height] = Hash::ZERO;
-        expect_contradiction(Fixture::start(chain, "flat"), height as Height);
+        expect_contradiction(Fixture::start(chain, "flat"), height as Height, false);
     }
     for is_executed in [false, true] {
         let mut chain = Chain::new(0);
@@ -314,7 +315,7 @@ pub fn reports_each_kind_of_contradiction() {
             fixture.execute_request(fixture.chain.build_request(1));
         }
         fixture.worker.follow_commit(fixture.chain.get_block(1));
-        expect_contradiction(fixture, 1);
+        expect_contradiction(fixture, 1, is_executed);
     }
 }
 

@@ -14,6 +14,7 @@ use tokio::io::AsyncReadExt;
 use tokio::net::{TcpSocket, TcpStream};
 
 use crate::error::ConnectionError;
+use crate::signing_queue::Priority;
 use crate::tls::{Stream, Tls};
 use crate::wire::{self, Decision, Hello, Purpose, Refusal, ResponseHeader};
 use crate::*;
@@ -91,7 +92,7 @@ async fn send_hello(
     tls: &Tls,
     hello: &[u8],
 ) -> Result<(Stream, Hello), ConnectionError> {
-    let (mut stream, _) = tls.open_connection(connect_socket(network, source).await?).await?;
+    let (mut stream, _) = tls.open_connection(connect_socket(network, source).await?, Priority::Outbound).await?;
     wire::write_and_flush(&mut stream, hello).await?;
     let reply = wire::read_hello(&mut stream, CHAIN_ID).await?;
     Ok((stream, reply))

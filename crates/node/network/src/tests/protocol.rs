@@ -31,7 +31,7 @@ async fn a_public_key_without_its_secret_key_is_rejected_in_both_directions() {
     network.set_validators([(key.get_public_key(), listener.local_addr().unwrap().to_string())]);
     tokio::spawn(async move {
         while let Ok((socket, _)) = listener.accept().await {
-            assert!(tls.accept_connection(socket).await.is_err());
+            assert!(tls.accept_connection(socket, Priority::Inbound).await.is_err());
         }
     });
     let error = network.send_request(&key.get_public_key(), Bytes::new(), usize::MAX, TIMEOUT).await.unwrap_err();
@@ -70,7 +70,7 @@ async fn an_oversized_response_is_rejected_at_its_header() {
         let reply = [encode_hello(Purpose::Request), wire::encode_record(&ResponseHeader::Body(u32::MAX))].concat();
         let mut streams = Vec::new();
         while let Ok((socket, _)) = listener.accept().await {
-            let (mut stream, _) = tls.accept_connection(socket).await.unwrap();
+            let (mut stream, _) = tls.accept_connection(socket, Priority::Inbound).await.unwrap();
             wire::write_and_flush(&mut stream, &reply).await.unwrap();
             streams.push(stream);
         }

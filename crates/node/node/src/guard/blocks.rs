@@ -2,11 +2,12 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::thread::JoinHandle;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use crossbeam_channel::Sender;
+use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
 use parking_lot::Mutex;
 use qledger_execution::GuardProcess;
 use qledger_replica::{Event, ExecutionRequest};
@@ -20,6 +21,10 @@ use crate::node::Node;
 const MAX_CANDIDATE_COUNT: usize = 64;
 /// A block beyond these is checked when a vote needs it.
 const MAX_QUEUED_BLOCKS: usize = 4;
+/// One crash ends without a repair.
+const MIN_REPORTED_FAILURE_COUNT: u32 = 2;
+/// Between two attempts to start the guard without a block.
+const START_INTERVAL: Duration = Duration::from_secs(2);
 
 /// A block that a candidate can extend, with the registry that it commits to.
 struct Parent {
@@ -46,8 +51,10 @@ pub struct BlockChecker {
     events: Sender<Event>,
     /// Newest first.
     candidates: Mutex<VecDeque<Arc<Candidate>>>,
-    /// `None` until the first block, and after a failure.
+    /// `None` until the first call, and after a failure.
     connection: Mutex<Option<Connection>>,
+    /// Consecutive failed calls. It changes only under the lock of `connection`.
+    failure_count: AtomicU32,
 }
 
 impl BlockChecker {
@@ -61,10 +68,36 @@ impl BlockChecker {
             anyhow::Ok(Connection { process, approved_hash: None })
         };
         let outcome = slot.take().map_or_else(start_guard, Ok).and_then(|connection| call(slot.insert(connection)));
+        let previous_count = self.failure_count.load(Ordering::Relaxed);
+        let failure_count = if outcome.is_ok() { 0 } else { previous_count.saturating_add(1) };
+        self.failure_count.store(failure_count, Ordering::Relaxed);
+        let is_failing = failure_count >= MIN_REPORTED_FAILURE_COUNT;
+        if is_failing != (previous_count >= MIN_REPORTED_FAILURE_COUNT) {
+            _ = self.events.send(Event::BlockGuardChecked { is_failing });
+        }
         outcome.inspect_err(|_| {
             *slot = None;
             metrics.guard_failures.inc();
         })
+    }
+
+    /// A node with a remote signer runs `guard_program` for nothing else, and a spare executes no block. So such a node
+    /// starts the guard in advance, and its readiness covers it.
+    fn prepare_blocks(&self, candidates: &Receiver<Arc<Candidate>>) {
+        loop {
+            if self.node.remote_signer.is_some()
+                && candidates.is_empty()
+                && self.connection.lock().is_none()
+                && let Err(error) = self.call_guard(|_| Ok(()))
+            {
+                tracing::error!(reason = format!("{error:#}"), "the block guard failed");
+            }
+            match candidates.recv_timeout(START_INTERVAL) {
+                Ok(candidate) => self.prepare_block(&candidate),
+                Err(RecvTimeoutError::Timeout) => {}
+                Err(RecvTimeoutError::Disconnected) => return,
+            }
+        }
     }
 
     /// `None` if a batch is no longer stored, as after another block has become final.
@@ -149,10 +182,16 @@ impl BlockGuard {
     pub fn start(node: Arc<Node>, ledger: Arc<Ledger>, events: Sender<Event>) -> Result<Self> {
         let head = ledger.get_head();
         let header = head.certified.as_ref().map(|certified| certified.header.clone());
-        let checker =
-            Arc::new(BlockChecker { node, ledger, events, candidates: Mutex::default(), connection: Mutex::default() });
+        let checker = Arc::new(BlockChecker {
+            node,
+            ledger,
+            events,
+            candidates: Mutex::default(),
+            connection: Mutex::default(),
+            failure_count: 0.into(),
+        });
         let ((queue, candidates), shared) = (crossbeam_channel::bounded(MAX_QUEUED_BLOCKS), checker.clone());
-        let prepare_blocks = move || candidates.iter().for_each(|next: Arc<Candidate>| shared.prepare_block(&next));
+        let prepare_blocks = move || shared.prepare_blocks(&candidates);
         let thread = std::thread::Builder::new().name("block-guard".into()).spawn(prepare_blocks)?;
         let parent = Arc::new(Parent { header, tip: head.tip.clone() });
         Ok(Self { checker, parent, queue: Some(queue), thread: Some(thread) })

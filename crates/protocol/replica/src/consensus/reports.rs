@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use qledger_consensus::VoteKeeper;
 use qledger_quorum::{Voter, evaluate_quorum};
-use qledger_types::{Choice, FinalizedBlock, ValidatorId, Vote};
+use qledger_types::{Choice, FinalizedBlock, Height, ValidatorId, Value, Vote};
 
 use super::Consensus;
 use crate::{ResultSupport, VoteSummary};
@@ -18,10 +18,28 @@ impl Consensus {
         self.previous_votes.as_ref().map(summarize_votes)
     }
 
-    /// The finalized heights at which prevotes had different results for one block, latest first.
+    /// The finalized heights at which prevotes or own executors had different results for one block, latest first.
     pub fn list_conflicts(&self) -> Vec<VoteSummary> {
         let previous = self.previous_votes.as_ref().and_then(summarize_conflict);
         self.history.list_conflicts(self.votes.get_height(), previous)
+    }
+
+    /// Reports `height` as a dispute, although no prevote may name `value`: a cross-check's or a late result gets none.
+    pub fn record_contradiction(&mut self, height: Height, value: Value) {
+        let keeper = self.previous_votes.iter().chain([&self.votes]).find(|keeper| keeper.get_height() == height);
+        let mut summary =
+            keeper.map_or(VoteSummary { height, results: Vec::new(), missing_validators: Vec::new() }, summarize_votes);
+        let (block_hash, result, membership) = (value.block_hash, Some(value.result), self.votes.get_membership());
+        if !summary.results.iter().any(|support| (support.block_hash, support.result) == (block_hash, result)) {
+            summary.results.push(ResultSupport {
+                block_hash,
+                result,
+                validators: Vec::new(),
+                stake_by_implementation: vec![0; membership.implementations.len()],
+                evaluation: evaluate_quorum(membership, std::iter::empty::<Voter>()),
+            });
+        }
+        self.history.record_contradiction(summary);
     }
 
     /// A sample for the clock check, if `finalized` was built and proposed in the current round.

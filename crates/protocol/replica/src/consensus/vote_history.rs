@@ -15,6 +15,8 @@ const LATE_HEIGHT_COUNT: u64 = 16;
 pub(super) struct VoteHistory {
     /// Latest first. The first may be of the height being decided.
     conflicts: VecDeque<VoteSummary>,
+    /// The heights at which a certificate contradicted an executor of this node. A conflict of prevotes says more.
+    contradictions: BTreeMap<Height, VoteSummary>,
     /// The number of consecutive heights without a prevote.
     missed_counts: BTreeMap<ValidatorId, u64>,
     /// The latest height without a prevote, within [`LATE_HEIGHT_COUNT`].
@@ -34,11 +36,20 @@ impl VoteHistory {
         }
     }
 
+    pub fn record_contradiction(&mut self, summary: VoteSummary) {
+        self.contradictions.entry(summary.height).or_insert(summary);
+        if self.contradictions.len() > MAX_CONFLICT_COUNT {
+            self.contradictions.pop_first();
+        }
+    }
+
     /// `latest` is the conflict of the last finalized height, which is not recorded yet.
     pub fn list_conflicts(&self, undecided_height: Height, latest: Option<VoteSummary>) -> Vec<VoteSummary> {
-        let latest = latest.filter(|latest| self.conflicts.iter().all(|held| held.height != latest.height));
-        let recorded = self.conflicts.iter().filter(|held| held.height < undecided_height).cloned();
-        latest.into_iter().chain(recorded).take(MAX_CONFLICT_COUNT).collect()
+        let mut summaries = BTreeMap::new();
+        for summary in self.conflicts.iter().chain(&latest).chain(self.contradictions.values()) {
+            summaries.entry(summary.height).or_insert(summary);
+        }
+        summaries.range(..undecided_height).rev().take(MAX_CONFLICT_COUNT).map(|(_, held)| (*held).clone()).collect()
     }
 
     /// Ignores a height at which this node saw no quorum, such as one that it fetched.

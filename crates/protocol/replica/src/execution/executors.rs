@@ -485,11 +485,13 @@ impl Executors {
     }
 
     /// Discards the results of a finalized height, and returns the executors whose result contradicts `value`.
-    pub fn finalize_value(&mut self, value: &Value) -> Vec<ExecutorId> {
+    pub fn finalize_value(&mut self, value: &Value) -> Vec<(ExecutorId, Value)> {
         let mut contradicted = Vec::new();
         for process in self.processes.values_mut() {
-            if process.has_other_result(value) {
-                contradicted.push(process.id);
+            if let Some(execution) = process.find_execution(&value.block_hash)
+                && execution.result != value.result
+            {
+                contradicted.push((process.id, Value { result: execution.result, ..*value }));
             }
             process.reset_state(process.state);
         }

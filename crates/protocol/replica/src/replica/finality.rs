@@ -66,7 +66,9 @@ impl Replica {
         outbox.report_stage(height, Stage::Finalized);
         self.consensus.add_certificate(&finalized.certificate);
         finalized.certificate.list_votes().for_each(|vote| context.peers.record_vote(&vote));
-        self.execution.finalize_value(outbox, height, &value);
+        for wrong_value in self.execution.finalize_value(outbox, height, &value) {
+            self.consensus.record_contradiction(height, wrong_value);
+        }
         self.clock_check.record_block_time(context, &finalized);
         let is_time_ahead = self.clock_check.is_chain_time_ahead(context);
         let offsets_ms = match context.validator {

@@ -3,14 +3,17 @@
 use std::sync::Arc;
 
 use qledger_registry::select_proposer;
-use qledger_replica::Effect;
+use qledger_replica::{Effect, Event, ExecutorId};
 use qledger_types::testing::derive_operator_key;
 use qledger_types::{
-    Block, Body, Choice, Declaration, DisputedBlock, Hash, LaneCut, LaneTip, Message, Operation, Phase, Signable,
-    ValidatorId,
+    Block, Body, Choice, Declaration, DisputedBlock, ExecutionResult, Hash, Height, LaneCut, LaneTip, Message,
+    Operation, Phase, Signable, ValidatorId, Value,
 };
 
-use crate::fixture::{BOOT_UNIX_MS, CHAIN_ID, Fixture, Options, build_block, build_genesis_tip, sign_vote};
+use crate::fixture::{
+    BOOT_UNIX_MS, CHAIN_ID, Fixture, Options, build_block, build_empty_block, build_genesis_tip, compute_value,
+    sign_vote,
+};
 
 const VALIDATOR: ValidatorId = 2;
 
@@ -121,4 +124,57 @@ fn status_reports_the_prevotes_of_one_round() {
     propose_in_own_round(&mut fixture);
     let after = fixture.get_status();
     assert_eq!((after.current_votes, after.disputed_block), (before.current_votes, before.disputed_block));
+}
+
+/// Returns the last executor that it started, the block of height 1, and a wrong value for that block.
+fn prepare_contradiction() -> (Fixture, ExecutorId, Arc<Block>, Value) {
+    let mut fixture = boot_validator(None);
+    let mut executors = fixture.take_effects(|effect| match effect {
+        Effect::StartExecutor { executor, .. } => Some(executor),
+        _ => None,
+    });
+    let block = build_empty_block(&fixture.tip, 2, BOOT_UNIX_MS);
+    let mut value = compute_value(&block);
+    value.result.state_root = Hash([1; 32]);
+    (fixture, executors.pop().unwrap(), block, value)
+}
+
+/// The height and result of each dispute's entries without a voter.
+fn list_unvoted_results(fixture: &Fixture) -> Vec<(Height, ExecutionResult)> {
+    let mut results = Vec::new();
+    for dispute in fixture.get_status().disputes {
+        let unvoted = dispute.results.iter().filter(|support| support.validators.is_empty());
+        results.extend(unvoted.map(|support| (dispute.height, support.result.unwrap())));
+    }
+    results
+}
+
+#[test]
+fn test_bug_3087_wrong_result_after_the_certificate_is_a_dispute() {
+    for later_block_count in [0, 2] {
+        let (mut fixture, executor, block, value) = prepare_contradiction();
+        fixture.fetch_block(block);
+        for _ in 0..later_block_count {
+            fixture.fetch_block(build_empty_block(&fixture.tip, 0, fixture.now.unix_ms));
+        }
+        fixture.deliver_event(Event::ExecutorContradicted { executor, height: 1, value: Some(value) });
+        assert_eq!(list_unvoted_results(&fixture), [(1, value.result)]);
+    }
+}
+
+#[test]
+fn test_bug_3087_wrong_result_without_a_prevote_is_a_dispute() {
+    let (mut fixture, executor, block, Value { block_hash, result }) = prepare_contradiction();
+    fixture.deliver_proposal(&block);
+    fixture.deliver_event(Event::Executed { executor, block_hash, result, outputs: None });
+    fixture.fetch_block(block);
+    assert_eq!(list_unvoted_results(&fixture), [(1, result)]);
+}
+
+#[test]
+fn wrong_import_is_no_dispute() {
+    let (mut fixture, executor, block, _) = prepare_contradiction();
+    fixture.fetch_block(block);
+    fixture.deliver_event(Event::ExecutorContradicted { executor, height: 1, value: None });
+    assert_eq!(fixture.get_status().disputes, []);
 }
