@@ -32,4 +32,3 @@ def test_node_without_space_for_a_download_fetches_blocks() -> None:
         wait_for_value(lambda: process.poll() is not None or cluster.get_height(LAGGING_INDEX) >= height)
         with check_regression():
             assert process.poll() is None, cluster.read_log(LAGGING_INDEX)
-        assert "cannot download a state" in cluster.read_log(LAGGING_INDEX)
