@@ -20,12 +20,24 @@ and cancel it, which gives `Mismatch` and exit status 5. `cancel` with another t
 
 **What remains.** No state commits to old references, so no proof shows that a reference is unused, and only another consensus rule could change that. The [fault model](../../docs/concepts/fault-model.md#what-a-client-cannot-verify) lists the cases:
 a receiving node that lies or lacks the first block, a retry that waits half a lifetime in the backlog, and a UUIDv7 whose first order had an earlier time than its own.
-Refusing on a pruned node instead would stop every payment with the caller's own reference there.
+
+**Second fix: a node that is still fetching.** After a state sync, a node searched only the blocks that it had, and admitted the retry. A cancel there said that nothing was paid. That took only a replaced disk and default settings.
+The search now fails while backfill is fetching retained blocks of the last day. Such a node was already unready. So with default settings an honest node covers a day, as the previous release did, unless no peer has those blocks.
+
+| Option (by reasoning) | Result |
+|---|---|
+| **Refuse while a peer may still fill the gap** | Chosen. It covers every interface, ends by itself, and needs no protocol change |
+| Refuse at every node with less than a day | A node with a short `retain_heights` would never admit the caller's own references |
+| The client asks every listed node first | Each call gains a round trip, and a search of the whole archive store for each new reference. It does not help the failing test, whose client lists one node |
+| The client prefers nodes with history | It needs each node's status before the first submission, and fails behind a load balancer |
+| The node asks its peers | It would cover a pruned node beside an archive node. It needs a new mesh request with a proof, and a round trip for each such submission. Not built |
+
+If every node has pruned the block, no fix exists: a first payment and a retry are then equal bytes on equal disks, and the first payment must be admitted.
 
 **Tests.** Those of bug 3330 in `testing/system/payments/test_repeat_with_changed_options.py`, and `test_bug_3330_*` in `crates/cli/tests/operations/exactly_once.rs`.
-The first file has an expected failure for a node that lacks the first block.
+The second fix has `test_bug_3330_*` in `crates/node/api/tests/api/orders.rs`. The first file has an expected failure for a node that has pruned the first block.
 
-**Cost.** An order with a generated reference costs one comparison. Any other probes one filter for each index run on the node's disk, so that cost grows with the local history. While the index lags, the node answers such a request with 503.
+**Cost.** An order with a generated reference costs one comparison. Any other probes one filter for each index run on the node's disk, so that cost grows with the local history. While the index lags or backfill fetches the last day, the node answers such a request with 503. The latter can take hours after a state sync of a busy chain (extrapolated), and includes posts and voids.
 A repeat takes a second signature and one block for its cancel.
 
 **Measured** twice each, alternately, with four validators on two cores of a machine with a load average above 200, and an almost empty history. The noise exceeds every difference. A long history was not measured.

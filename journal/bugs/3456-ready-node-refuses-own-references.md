@@ -1,12 +1,14 @@
-# Bug 3456 (open): a ready node answers 503 to payments with the caller's own reference
+# Bug 3456: a ready node answers 503 to payments with the caller's own reference
 
-A model tester found it. The fix of [bug 3330](3330-retry-with-another-creation-time-pays-again.md) caused it, and stays, because the old bug paid twice.
+A model tester found it. The fix of [bug 3330](3330-retry-with-another-creation-time-pays-again.md) caused it.
 
-**How it shows** (measured). While a node rebuilds its index, `/health/ready` passes and such a payment gets 503, for 1.0 to 1.8 s with 1.5 million receipts. The client tries another node.
-By reading, the unreadable block of bug 3370 has the same effect at that node, for as long as it is unreadable.
+**How it showed** (measured). While a node rebuilt its index, `/health/ready` passed and such a payment got 503, for 1.0 to 1.8 s with 1.5 million receipts.
 
-**Cause.** O17 needs a complete search of the disk, and readiness does not depend on the index. Admitting without the search would pay a retry again.
+**Cause.** O17 needs a complete search of the last day, and readiness did not depend on the index. Admitting without the search would pay a retry again.
 
-**Possible fix,** not tried. Fail readiness until the last day is indexed. That also removes the node from a load balancer for every request that it can serve.
+**Fix.** Readiness fails under the search's own condition: over 32 unindexed heights that it may not skip.
+An unreadable block can still fail the search at a ready node, which is [bug 3370](3370-unindexed-unreadable-block-stops-lookups.md).
 
-**Test.** None: a system test cannot hold a node in its rebuild without a race.
+**Test.** `test_bug_3456_*` in `crates/node/api/tests/api/orders.rs`. It stops the indexer, so it has no race with the rebuild.
+
+**Cost.** During that rebuild, a load balancer also withholds the requests that the node could serve.

@@ -45,6 +45,12 @@ def build_slow_sync_environment(signal_path: Path, delay_ms: int) -> dict[str, s
     return {"LD_PRELOAD": library_path, "SYNC_DELAY_PATH": str(signal_path), "SYNC_DELAY_MS": str(delay_ms)}
 
 
+def build_slow_read_environment(signal_path: Path, delay_ms: int) -> dict[str, str]:
+    """Creating `signal_path` delays one read of a block file by `delay_ms`. The library is built in its directory."""
+    library_path = build_library(signal_path.parent, "slow_block_read")
+    return {"LD_PRELOAD": library_path, "READ_DELAY_PATH": str(signal_path), "READ_DELAY_MS": str(delay_ms)}
+
+
 def build_bad_sector_environment(directory: Path, path: Path, offset: int) -> dict[str, str]:
     """Reads of the sector at `offset` of `path` fail until it is written. The library is built in `directory`."""
     library_path = build_library(directory, "bad_sector")

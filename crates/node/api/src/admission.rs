@@ -180,7 +180,8 @@ fn build_lookup(context: &Context, ledger: &Ledger, transactions: &[Transaction]
         reference: body.reference,
         created_ms: body.get_created_ms().unwrap_or(0),
     };
-    let mut lookup = Lookup::new(ledger, transactions.iter().map(build_order).collect());
+    let mut lookup =
+        Lookup::new(ledger, transactions.iter().map(build_order).collect(), context.node.is_fetching_history());
     let ids = compute_transaction_ids(&context.chain_id, transactions).into_iter().zip(transactions);
     lookup.bodies = ids.map(|(id, transaction)| SubmittedBody { id, key: transaction.body.key }).collect();
     for unit in list_units(transactions) {
@@ -209,6 +210,10 @@ fn screen_transactions(
 ) -> ApiResult<(Lookup, Vec<Range<usize>>)> {
     let mut lookup = build_lookup(context, ledger, transactions);
     lookup.read_window(ledger)?;
+    // After admission, a failed search can only be reported as `unknown`.
+    if lookup.needs_history() {
+        ledger.get_local_ledger().check_recent_index()?;
+    }
     // The node's clock, not the block's time: after a quorum's clocks jumped ahead, such bodies would raise the floor (V41).
     let clock_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
     let latest_ms = clock_ms + MAX_CLOCK_SKEW_MS;

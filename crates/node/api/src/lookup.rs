@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use qledger_schema::Refusal;
+use qledger_schema::{ErrorCode, Refusal};
 use qledger_storage::{Ledger, LocatedReceipt, OrderOutcome};
 use qledger_types::{
     Height, ORDER_RULE_VERSION, OrderId, PublicKey, Receipt, STATUS_DUPLICATE, TransactionId, TransactionKind,
@@ -12,7 +12,7 @@ use qledger_types::{
 use crate::access::{Owner, is_party};
 use crate::block_cache::{OrderKey, ReceiptIndex};
 use crate::context::Context;
-use crate::error::ApiResult;
+use crate::error::{ApiError, ApiResult};
 
 /// How often keys are read before the lookup accepts that a block came between them and the outcomes.
 const MAX_KEY_READS: usize = 3;
@@ -38,15 +38,23 @@ pub struct Lookup {
     pub bodies: Vec<SubmittedBody>,
     /// The indexes of each submitted group.
     pub groups: Vec<Range<usize>>,
+    /// Whether the node's backfill was still fetching when the request began.
+    pub is_fetching_history: bool,
 }
 
 impl Lookup {
     /// Under an earlier rule version, every verdict is a refusal (O4).
-    pub fn new(ledger: &Ledger, orders: Vec<OrderId>) -> Self {
+    pub fn new(ledger: &Ledger, orders: Vec<OrderId>, is_fetching_history: bool) -> Self {
         let tip = Arc::clone(&ledger.get_head().tip);
         let is_upgraded = tip.registry.membership.get_rule_version() >= ORDER_RULE_VERSION;
         let verdict = if is_upgraded { Ok(OrderOutcome::Open) } else { Err(Refusal::RuleVersion) };
-        Self { height: tip.height, verdicts: vec![verdict; orders.len()], orders, ..Self::default() }
+        Self {
+            height: tip.height,
+            verdicts: vec![verdict; orders.len()],
+            orders,
+            is_fetching_history,
+            ..Self::default()
+        }
     }
 
     pub fn is_open(&self, index: usize) -> bool {
@@ -158,9 +166,14 @@ impl Lookup {
         (0..self.orders.len()).filter(is_undecided).collect()
     }
 
+    /// Whether the window has left an order to [`Self::read_history`].
+    pub fn needs_history(&self) -> bool {
+        self.verdicts.iter().any(needs_history)
+    }
+
     /// Calls [`Self::read_history`] on a worker, unless the window has decided every order.
     pub async fn complete_from_history(&mut self, context: &Context, ledger: &Arc<Ledger>) -> ApiResult<()> {
-        if self.verdicts.iter().any(needs_history) {
+        if self.needs_history() {
             let lookup = self.clone();
             let read = move |ledger: &Ledger| {
                 let mut lookup = lookup.clone();
@@ -204,7 +217,20 @@ impl Lookup {
         Ok(settlements.filter(is_repeated).map(|(index, _)| index).collect())
     }
 
+    /// Fails rather than omit a block of the last day that the node is about to fetch.
     fn find_local_settlements(&self, ledger: &Ledger, indexes: Vec<usize>) -> ApiResult<Vec<(usize, LocatedReceipt)>> {
+        if self.is_fetching_history
+            && !indexes.is_empty()
+            && let Some(gap) = ledger.get_local_ledger().find_recent_gap()?
+        {
+            let message = format!(
+                "the node is still fetching blocks {} to {}, so it cannot check whether the reference was paid under \
+                 another creation time; retry later, or ask another node",
+                gap.start(),
+                gap.end()
+            );
+            return Err(ApiError::new(ErrorCode::Overloaded, message));
+        }
         let mut found = self.find_reference_results(ledger.get_local_ledger(), indexes)?;
         found.retain(|(_, located)| located.receipt.is_settled() && !is_cancel(&located.receipt));
         Ok(found)

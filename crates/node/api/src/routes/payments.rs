@@ -149,8 +149,7 @@ fn read_references(ledger: &Ledger, keys: &[PaymentKey], with_proof: bool) -> Ap
     keys.iter().zip(lookup.records.iter().copied()).map(build).collect()
 }
 
-fn read_orders(ledger: &Ledger, orders: Vec<OrderId>, with_proof: bool) -> ApiResult<Vec<PaymentStatus>> {
-    let mut lookup = Lookup::new(ledger, orders);
+fn read_orders(ledger: &Ledger, mut lookup: Lookup, with_proof: bool) -> ApiResult<Vec<PaymentStatus>> {
     lookup.read_history(ledger)?;
     let get_own = |verdict: &Verdict| if let Ok(OrderOutcome::Executed(own)) = verdict { Some(*own) } else { None };
     let is_hold = |own: &LocatedReceipt| own.receipt.is_settled() && own.receipt.kind == TransactionKind::Hold as u8;
@@ -180,6 +179,7 @@ fn read_payments(
     owner: Option<&Owner>,
     keys: &[PaymentKey],
     with_proof: bool,
+    is_fetching_history: bool,
 ) -> ApiResult<Vec<PaymentStatus>> {
     let senders = Vec::from_iter(keys.iter().map(|key| key.from));
     owner.iter().try_for_each(|owner| owner.require_accounts(ledger, &senders))?;
@@ -188,7 +188,11 @@ fn read_payments(
     let references = Vec::from_iter(keys.iter().copied().filter(|key| key.created_ms.is_none()));
     let orders = Vec::from_iter(keys.iter().filter_map(get_order));
     let references = if references.is_empty() { Vec::new() } else { read_references(ledger, &references, with_proof)? };
-    let orders = if orders.is_empty() { Vec::new() } else { read_orders(ledger, orders, with_proof)? };
+    let orders = if orders.is_empty() {
+        Vec::new()
+    } else {
+        read_orders(ledger, Lookup::new(ledger, orders, is_fetching_history), with_proof)?
+    };
     let mut statuses = [references.into_iter(), orders.into_iter()];
     let mut statuses =
         Vec::from_iter(keys.iter().filter_map(|key| statuses[usize::from(key.created_ms.is_some())].next()));
@@ -214,8 +218,9 @@ pub async fn get_payment(
     let reference = Reference::parse_text(&reference).map_err(ApiError::from_request)?;
     let ledger = context.get_ledger_for_read(query.min_height).await?;
     let (owner, key) = (caller.get_owner(&ledger), PaymentKey { from, reference, created_ms: query.created_ms });
+    let is_fetching_history = context.node.is_fetching_history();
     let read = move |ledger: &Ledger| {
-        let mut status = read_payments(ledger, owner.as_ref(), &[key], query.proof)?.remove(0);
+        let mut status = read_payments(ledger, owner.as_ref(), &[key], query.proof, is_fetching_history)?.remove(0);
         let receipt = status.receipt.as_ref().filter(|_| !query.proof);
         let build_view = |receipt: &ReceiptView| match &status.evidence.other_receipt {
             // O8: the cancel's own view would say that nothing was paid.
@@ -252,8 +257,8 @@ pub async fn find_payments(
         return Err(ApiError::from_request(format!("created_ms is {created_ms}, expected at most {MAX_INTEGER}")));
     }
     let ledger = context.get_ledger_for_read(query.min_height).await?;
-    let owner = caller.get_owner(&ledger);
-    let read = move |ledger: &Ledger| read_payments(ledger, owner.as_ref(), &keys, false);
+    let (owner, is_fetching_history) = (caller.get_owner(&ledger), context.node.is_fetching_history());
+    let read = move |ledger: &Ledger| read_payments(ledger, owner.as_ref(), &keys, false, is_fetching_history);
     let payments = context.read_history(&context.statement_workers, ledger, read).await?;
     Ok(Json(PaymentList { payments }))
 }
@@ -275,7 +280,8 @@ pub async fn find_orders(
     charge_keys(&caller.member, records.len())?;
     let ledger = context.get_ledger_for_read(query.min_height).await?;
     let wait = Wait::reserve_transactions(&context, &caller.member, query.wait_ms, records.len())?;
-    let lookup = Lookup::new(&ledger, records.iter().copied().map(OrderId::from).collect());
+    let orders = records.iter().copied().map(OrderId::from).collect();
+    let lookup = Lookup::new(&ledger, orders, context.node.is_fetching_history());
     let _reservation = caller.member.resources.request_bytes.reserve_units(size_of_val(&*lookup.verdicts))?;
     let (reader, owner, mut lookup) = (Arc::clone(&ledger), caller.get_owner(&ledger), lookup);
     let read = move || {

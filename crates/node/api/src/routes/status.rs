@@ -9,6 +9,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use qledger_replica::{NodeState, ReplicaStatus};
 use qledger_schema::{Amount, ErrorCode, ExecutorView, HaltReport, Health, Status};
+use qledger_storage::StorageError;
 use qledger_types::{ChainTip, Height, ImplementationId};
 use tokio::time::{Instant, sleep};
 
@@ -188,7 +189,7 @@ pub async fn get_liveness(State(context): State<Arc<Context>>) -> ApiResult<Json
 
 /// Check that the node should get member traffic
 ///
-/// It fails while the node syncs, fetches history that it must keep, is stalled or is isolated, and on a validator that does not vote. A halt alone does not fail it.
+/// It fails while the node syncs, fetches history that it must keep, indexes the last day, is stalled or is isolated, and on a validator that does not vote. A halt alone does not fail it.
 #[utoipa::path(get, path = "/health/ready", security(()),
     responses((status = 200, description = "The node answers from the latest finalized height", body = Health)))]
 pub async fn get_readiness(State(context): State<Arc<Context>>) -> ApiResult<Json<Health>> {
@@ -214,6 +215,16 @@ pub async fn get_readiness(State(context): State<Arc<Context>>) -> ApiResult<Jso
         _ if context.node.is_fetching_history() => {
             Err(ApiError::new(ErrorCode::Syncing, crate::assessment::BACKFILL_MESSAGE))
         }
-        health => Ok(Json(health)),
+        health => check_index(&context).await.map(|()| Json(health)),
+    }
+}
+
+/// Fails while the node refuses searches of the last day. Busy workers do not make it unready.
+async fn check_index(context: &Context) -> ApiResult<()> {
+    let ledger = context.node.get_ledger().filter(|ledger| ledger.get_statistics().unindexed_height_count > 0);
+    let Some(ledger) = ledger else { return Ok(()) };
+    match context.history_workers.run_blocking(move || Ok(ledger.get_local_ledger().check_recent_index())).await {
+        Ok(Err(error @ StorageError::IndexLagging { .. })) => Err(ApiError::new(ErrorCode::Syncing, error)),
+        _ => Ok(()),
     }
 }

@@ -69,6 +69,7 @@ pub struct TestNode {
     pub advances_on_ledger_calls: AtomicBool,
     pub intake: Mutex<Vec<Transaction>>,
     pub is_intake_open: AtomicBool,
+    pub is_fetching_history: AtomicBool,
     /// The benchmark turns it off, to time the API alone.
     pub verifies_signatures: AtomicBool,
     pub verified_count: AtomicU64,
@@ -101,6 +102,10 @@ impl NodeHandle for TestNode {
 
     fn has_peer(&self) -> bool {
         true
+    }
+
+    fn is_fetching_history(&self) -> bool {
+        self.is_fetching_history.load(Ordering::SeqCst)
     }
 
     fn list_observers(&self) -> Vec<qledger_types::PublicKey> {
@@ -281,6 +286,7 @@ impl TestNode {
             remaining_ledger_calls: u64::MAX.into(),
             advances_on_ledger_calls: false.into(),
             intake: Mutex::default(),
+            is_fetching_history: false.into(),
             is_intake_open: true.into(),
             verifies_signatures: true.into(),
             verified_count: 0.into(),

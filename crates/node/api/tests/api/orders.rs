@@ -1,9 +1,10 @@
 //! The outcome of an order: its own receipt, a proof of absence, or a refusal.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use qledger_client::RawClient;
+use qledger_client::{Payment, RawClient};
 use qledger_schema::*;
 use qledger_storage::StorageSettings;
 use qledger_types::*;
@@ -361,6 +362,20 @@ async fn test_bug_3455_node_with_a_stale_floor_refuses_a_late_retry() {
     assert_eq!(outcomes, [Outcome::Refused(Refusal::UsedReference)]);
 }
 
+/// Leaves the first 64 heights unindexed, as during a rebuild. The chain must have 64 to 79 blocks.
+async fn delete_index_runs(node: &TestNode) {
+    let list_runs = || {
+        let entries = node.directory.path().join("data/index").read_dir().unwrap();
+        let paths = entries.map(|entry| entry.unwrap().path());
+        Vec::from_iter(paths.filter(|path| path.extension().is_some_and(|extension| extension == "run")))
+    };
+    wait_until(async || list_runs().len() == 4).await;
+    // The indexer stops, and a search that opens a deleted run drops it.
+    node.ledger.flush_and_stop();
+    list_runs().iter().for_each(|path| std::fs::remove_file(path).unwrap());
+    _ = node.ledger.read_statement(1, 1, 1000);
+}
+
 #[tokio::test]
 async fn test_bug_3453_cancel_has_no_result_while_its_reference_cannot_be_searched() {
     let node = TestNode::new();
@@ -374,20 +389,93 @@ async fn test_bug_3453_cancel_has_no_result_while_its_reference_cannot_be_search
     let url = format!("{}/v1/transactions/batch?proof=true", api.get_url());
     assert_eq!(post_list(&node, url.clone(), &[cancel]).await.1.other_receipts.len(), 1);
 
-    let list_runs = || {
-        let entries = node.directory.path().join("data/index").read_dir().unwrap();
-        let paths = entries.map(|entry| entry.unwrap().path());
-        Vec::from_iter(paths.filter(|path| path.extension().is_some_and(|extension| extension == "run")))
-    };
-    wait_until(async || list_runs().len() == 4).await;
-    // The indexer stops, and a search that opens a deleted run drops it.
-    node.ledger.flush_and_stop();
-    list_runs().iter().for_each(|path| std::fs::remove_file(path).unwrap());
-    _ = node.ledger.read_statement(1, 1, 1000);
+    delete_index_runs(&node).await;
     assert!(node.ledger.find_payments(&[build_order(1, 2).get_payment_id()]).is_err());
 
     let request = build_http_client().post(url).body(encode_records(&node.chain_id, 0, &[cancel]));
     let bytes = request.send().await.unwrap().error_for_status().unwrap().bytes().await.unwrap();
     let list = &bytes[..size_of::<BinaryHeader>() + size_of::<SubmissionResult>()];
     assert_eq!(Outcome::from(decode_records::<SubmissionResult>(&node.chain_id, list).unwrap().1[0]), Outcome::Unknown);
+}
+
+/// The returned order settled in block 1, and its key is sealed.
+async fn build_node_with_old_order() -> (Arc<TestNode>, Transaction) {
+    let node = TestNode::new();
+    let paid = sign_transfer(&node, build_order(1, 2));
+    node.finalize_block(&[paid], Vec::new()).await;
+    for _ in 0..69 {
+        node.finalize_block(&[node.sign_transfer(1, 2, 5)], Vec::new()).await;
+    }
+    (node, paid)
+}
+
+#[tokio::test]
+async fn test_bug_3456_node_is_not_ready_while_its_index_lags() {
+    let (node, _) = build_node_with_old_order().await;
+    let api = node.serve_api().await;
+    wait_until(async || api.get_bytes("/health/ready").await.is_ok()).await;
+    delete_index_runs(&node).await;
+    let error = api.get_bytes("/health/ready").await.unwrap_err();
+    assert!(error.get_code() == Some(ErrorCode::Syncing) && error.to_string().contains("not indexed"), "{error}");
+}
+
+#[tokio::test]
+async fn test_bug_1970_resend_gets_a_retryable_error_while_the_index_lags() {
+    let (node, paid) = build_node_with_old_order().await;
+    delete_index_runs(&node).await;
+    let result = node.serve_api().await.submit_batch(&node.chain_id, &[paid], NO_WAIT).await;
+    assert_eq!(get_code(result), ErrorCode::Overloaded);
+}
+
+/// Has every block of `source` but the first, which a peer can still supply.
+fn build_fetching_node(source: &TestNode) -> Arc<TestNode> {
+    let node = TestNode::from_snapshot(source);
+    for height in (2..=source.ledger.get_height()).rev() {
+        node.ledger.insert_block(&source.ledger.get_block(height).unwrap().unwrap()).unwrap();
+    }
+    node.is_fetching_history.store(true, Ordering::SeqCst);
+    node
+}
+
+#[tokio::test]
+async fn test_bug_3330_node_admits_no_retry_until_it_has_fetched_the_first_block() {
+    let (source, _) = build_node_with_old_order().await;
+    let node = build_fetching_node(&source);
+    let (api, retry) = (node.serve_api().await, sign_transfer(&node, build_order(1, 900)));
+    assert_eq!(get_code(api.submit_batch(&node.chain_id, &[retry], NO_WAIT).await), ErrorCode::Overloaded);
+    assert!(node.intake.lock().is_empty());
+
+    let generated =
+        sign_transfer(&node, Payment::generate(1, TRANSFER, compute_created_ms(900)).get_order_id().unwrap());
+    assert_eq!(node.submit_batch(&api, &[generated], NO_WAIT).await, [Outcome::Pending]);
+
+    node.ledger.insert_block(&source.ledger.get_block(1).unwrap().unwrap()).unwrap();
+    assert_eq!(node.submit_batch(&api, &[retry], NO_WAIT).await, [Outcome::Refused(Refusal::UsedReference)]);
+}
+
+#[tokio::test]
+async fn test_bug_3330_cancel_has_no_result_until_the_node_has_fetched_the_first_block() {
+    let (source, _) = build_node_with_old_order().await;
+    let cancel = source.sign_order(build_order(1, 900), &derive_key(1), Action::Cancel);
+    source.finalize_block(&[cancel], Vec::new()).await;
+    let node = build_fetching_node(&source);
+    let api = node.serve_api().await;
+    let (batch, _) = api.submit_list(&node.chain_id, &[cancel], true, NO_WAIT).await.unwrap();
+    assert_eq!(batch.outcomes, [Outcome::Unknown]);
+    node.is_fetching_history.store(false, Ordering::SeqCst);
+    let (batch, _) = api.submit_list(&node.chain_id, &[cancel], true, NO_WAIT).await.unwrap();
+    assert!(matches!(batch.outcomes[..], [Outcome::Executed { .. }]), "{:?}", batch.outcomes);
+}
+
+#[tokio::test]
+async fn gap_that_no_peer_fills_does_not_stop_payments() {
+    let (source, _) = build_node_with_old_order().await;
+    let node = build_fetching_node(&source);
+    let api = node.serve_api().await;
+    for (reference, is_fetching, unavailable_heights) in [(2, true, vec![1]), (3, false, Vec::new())] {
+        node.is_fetching_history.store(is_fetching, Ordering::SeqCst);
+        node.ledger.set_unavailable_heights(unavailable_heights.into_iter().collect());
+        let payment = sign_transfer(&node, build_order(200 + reference, 900));
+        assert_eq!(node.submit_batch(&api, &[payment], NO_WAIT).await, [Outcome::Pending]);
+    }
 }

@@ -51,6 +51,20 @@ fn is_own_receipt(order: &OrderId, located: &LocatedReceipt) -> bool {
 /// An order of a lookup, with its key and its outcome so far.
 type ClosedOrder<'a> = (WindowKey, &'a OrderId, &'a mut OrderOutcome);
 
+/// The orders whose outcome is `selected`, ascending by key.
+fn select_orders<'a>(
+    orders: &'a [OrderId],
+    outcomes: &'a mut [OrderOutcome],
+    selected: OrderOutcome,
+) -> Vec<ClosedOrder<'a>> {
+    let mut closed: Vec<ClosedOrder> = (orders.iter().zip(outcomes))
+        .filter(|(_, outcome)| **outcome == selected)
+        .map(|(order, outcome)| (order.compute_key(), order, outcome))
+        .collect();
+    closed.sort_unstable_by_key(|(key, ..)| *key);
+    closed
+}
+
 impl Ledger {
     /// For admission. An order without a receipt costs one hash probe, and only a receipt is read from the disk. An order
     /// whose key is closed stays `Unsearched`.
@@ -106,6 +120,23 @@ impl Ledger {
         Ok(lookup)
     }
 
+    /// Like [`Self::find_orders`], but fails rather than omit a receipt on the disk. Only a view reads sealing blocks,
+    /// to avoid the archive. Otherwise a closed order without a receipt is `Unknown`.
+    pub(super) fn find_order_receipts(&self, orders: &[OrderId]) -> Result<Vec<OrderOutcome>> {
+        let (mut lookup, deadline) = (self.find_open_orders(orders)?, Instant::now() + BLOCK_READS_TIMEOUT);
+        let mut closed = select_orders(orders, &mut lookup.outcomes, OrderOutcome::Unsearched);
+        if !closed.is_empty() {
+            closed.iter_mut().for_each(|(.., outcome)| **outcome = OrderOutcome::Unknown);
+            self.get_local_ledger().search_receipts(&mut closed, lookup.height, deadline)?;
+        }
+        if self.view.is_some() {
+            let missing = select_orders(orders, &mut lookup.outcomes, OrderOutcome::Unknown);
+            let found = self.find_orders(&Vec::from_iter(missing.iter().map(|(_, order, _)| **order)))?.outcomes;
+            missing.into_iter().zip(found).for_each(|((.., outcome), found)| *outcome = found);
+        }
+        Ok(lookup.outcomes)
+    }
+
     /// Searches the history for the orders whose outcome is `selected`.
     fn search_orders(
         &self,
@@ -114,11 +145,7 @@ impl Ledger {
         selected: OrderOutcome,
         deadline: Instant,
     ) -> Result<()> {
-        let mut closed: Vec<ClosedOrder> = (orders.iter().zip(&mut lookup.outcomes))
-            .filter(|(_, outcome)| **outcome == selected)
-            .map(|(order, outcome)| (order.compute_key(), order, outcome))
-            .collect();
-        closed.sort_unstable_by_key(|(key, ..)| *key);
+        let mut closed = select_orders(orders, &mut lookup.outcomes, selected);
         closed.iter_mut().for_each(|(.., outcome)| **outcome = OrderOutcome::Unsearched);
         let get_span = |(key, ..): &ClosedOrder| key.get_second() / SEARCH_SPAN_SECONDS;
         let mut spans = closed.chunk_by_mut(|left, right| get_span(left) == get_span(right));
@@ -128,9 +155,8 @@ impl Ledger {
         }
     }
 
-    /// `span` ascends. Receipts come first, because they are in the index and need no whole block.
-    fn search_span(&self, span: &mut [ClosedOrder], last_height: Height, deadline: Instant) -> Result<()> {
-        check_deadline(deadline)?;
+    /// `span` ascends, and is not empty. Returns false if a view's search of the archive ended early.
+    fn search_receipts(&self, span: &mut [ClosedOrder], last_height: Height, deadline: Instant) -> Result<bool> {
         let seconds = span[0].0.get_second()..=span[span.len() - 1].0.get_second();
         let heights = self.find_execution_heights(seconds, last_height, deadline)?;
         let keys = KeySet::new(span.iter().map(|(key, ..)| build_order_range(key)));
@@ -143,6 +169,13 @@ impl Ledger {
                 **outcome = OrderOutcome::Executed(*located);
             }
         }
+        Ok(is_complete)
+    }
+
+    /// `span` ascends. Receipts come first, because they are in the index and need no whole block.
+    fn search_span(&self, span: &mut [ClosedOrder], last_height: Height, deadline: Instant) -> Result<()> {
+        check_deadline(deadline)?;
+        let is_complete = self.search_receipts(span, last_height, deadline)?;
         // A slow search for the receipts must leave time for this one, or no repetition would reach it.
         let deadline = deadline.max(Instant::now() + BLOCK_READS_TIMEOUT / 2);
         let mut missing = Vec::from_iter(span.iter_mut().filter(|(.., outcome)| **outcome == OrderOutcome::Unsearched));

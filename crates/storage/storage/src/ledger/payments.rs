@@ -12,7 +12,7 @@ use super::lookup::MAX_UNINDEXED_HEIGHTS;
 use super::payment_keys::{FIRST_POSTING_COUNT, FirstReceipts, KeySet, LOCAL_SCAN_TIMEOUT};
 use super::remote::BLOCK_READS_TIMEOUT;
 use super::{Ledger, LocatedReceipt, OrderOutcome};
-use crate::error::Result;
+use crate::error::{Result, StorageError};
 use crate::index::count_heights;
 use crate::index::posting::{Posting, build_id_range, compute_payment_keys, derive_order};
 
@@ -162,6 +162,15 @@ impl Ledger {
         Ok(heights)
     }
 
+    /// Fails with `IndexLagging` while [`Self::find_payments`] does. Reads the disk only during an index rebuild.
+    pub fn check_recent_index(&self) -> Result<()> {
+        let unindexed = self.shared.stores.index.subtract_indexed(self.list_searchable_heights(self.get_height())?);
+        match count_heights(&unindexed) {
+            0..=MAX_UNINDEXED_HEIGHTS => Ok(()),
+            unindexed_height_count => Err(StorageError::IndexLagging { unindexed_height_count }),
+        }
+    }
+
     fn try_find_payments(&self, payments: &[PaymentId]) -> Result<Option<PaymentLookup>> {
         let (height, mut search) = (self.get_height(), PaymentSearch::new(payments));
         let mut readable = self.list_searchable_heights(height)?;
@@ -174,7 +183,7 @@ impl Ledger {
         records.iter_mut().enumerate().for_each(|(index, record)| search.update_record(index, height, record));
         let derived = (0..).zip(payments).filter_map(|(index, payment)| Some((index, derive_order(*payment)?)));
         let (indexes, orders): (Vec<usize>, Vec<_>) = derived.unzip();
-        let outcomes = self.find_orders(&orders)?.outcomes;
+        let outcomes = self.find_order_receipts(&orders)?;
         for (index, outcome) in indexes.into_iter().zip(&outcomes) {
             if let OrderOutcome::Executed(located) = outcome
                 && located.height <= height

@@ -131,6 +131,14 @@ impl Ledger {
         Ok(gaps)
     }
 
+    /// The newest gap in the retained blocks of the last day that a peer may still fill. May read the disk.
+    pub fn find_recent_gap(&self) -> Result<Option<RangeInclusive<Height>>> {
+        let floor = self.get_retention_floor();
+        let is_fillable = |gap: &RangeInclusive<Height>| *gap.end() >= floor && !self.is_height_unavailable(*gap.end());
+        let Some(gap) = self.list_insertable_gaps().into_iter().rfind(is_fillable) else { return Ok(None) };
+        Ok((!self.is_day_before_head(gap.end() + 1)?).then_some(gap))
+    }
+
     pub fn get_node_key(&self) -> Option<qledger_types::PublicKey> {
         self.shared.stores.options.settings.node_key
     }
