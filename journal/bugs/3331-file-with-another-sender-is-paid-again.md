@@ -18,9 +18,15 @@ so the recipient's statement shows it. The statement is only a hint: the refusal
 | The batch records of all accounts of the member | A member can have millions, and an account need not have a member |
 | A batch id that belongs to the member | It needs a consensus rule |
 
-**What remains.** On another machine, the file is paid again if the token cannot read the recipients' statements, the node omits the entries, no sampled row is paid yet, or each is over 256 entries old.
-Nothing on the ledger says that two accounts have one owner.
+**What remains.** On another machine, the file is paid again if the token cannot read the recipients' statements, every node that answers lacks or omits the entries, no sampled row is paid yet, or each is over 256 entries old.
+[Bugs 3570 and 3571](3570-one-node-decides-that-a-row-is-unpaid.md) ended two further cases. By reasoning, the client cannot close the rest:
 
-**Tests.** Those of bug 3331 in `testing/system/payments/test_repeat_with_changed_options.py`.
+- Rows, records and the index are all keyed by the sender, so "no other sender" is a statement about every account. No proof covers it, and nothing on the ledger says that two accounts have one owner.
+- Where the entries are pruned or unreadable, a first payment and a repeat get equal answers, and the first payment must be sent.
+- Reading every recipient would replace the sample, at two requests for each: 2 million for the largest file, against a few hundred to pay it. A larger sample only moves the limit.
+
+A fix needs a consensus rule: a batch record whose key has no sender, or has the member instead.
+
+**Tests.** Those of bug 3331 in `testing/system/payments/test_repeat_with_changed_options.py`, with expected failures for a pruned and for an unsampled row.
 
 **Cost** (counted). Up to 16 reads, concurrent with the survey and the lookup of the records, and one synced file for each batch.

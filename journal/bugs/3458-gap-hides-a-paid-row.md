@@ -8,4 +8,4 @@ A model reviewer found it by reading the fix of [bug 3451](3451-checks-of-other-
 
 **Test.** `test_gap_in_a_statement_does_not_hide_a_later_paid_row`, through a proxy that omits two entries.
 
-**Left,** from [the same review](../reviews/changed-tests-and-fixes-at-peak.md). If the first node lacks the row's entry, no other node is asked. That would make every file with an idle recipient wait for a stopped node, where all others prune. A matching entry whose receipt no node supplies also counts as unpaid.
+[The same review](../reviews/changed-tests-and-fixes-at-peak.md) found [bugs 3570 and 3571](3570-one-node-decides-that-a-row-is-unpaid.md).

@@ -18,9 +18,11 @@ from cluster_clients import (
     wait_for_expiry,
 )
 from polling import SETUP_TIMEOUT_S, wait_for_value
+from process_faults import build_slow_read_environment
 from proxies import is_submission, start_http_proxy
 from qledger import Group, Leg, Mismatch, OutcomeUnknown, Payment, Settled, Transfer, generate_reference
 from qledger.actions import CANCEL_KIND
+from qledger.proofs import UNKNOWN
 from qledger.transport import LIST_HEADER
 from regression import check_regression, mark_known_bug
 
@@ -133,6 +135,33 @@ def test_refusal_of_a_repeat_is_not_final_without_a_cancel(cluster, references):
     assert isinstance(client.send_payment(sender.key, payment), OutcomeUnknown)
 
 
+@pytest.mark.bug(3520)
+def test_slow_read_does_not_hide_the_payment_of_a_generated_reference(cluster):
+    client, sender = create_client(cluster, timeout_s=SETUP_TIMEOUT_S), create_genesis_sender(cluster, SENDER)
+
+    def settle_reference() -> uuid.UUID | None:
+        payment = Payment(SENDER, reference := generate_reference(), TRANSFER)
+        return reference if isinstance(client.send_payment(sender.key, payment), Settled) else None
+
+    reference, signal_path = wait_for_value(settle_reference), cluster.directory / "slow-read"
+    wait_for_expiry(cluster, 3)
+    expected_balance = read_balance(cluster)
+    # The restart empties the block cache. The delay exceeds the search's timeout of 2 s.
+    cluster.stop_processes(3)
+    cluster.start_nodes(3, environment=build_slow_read_environment(signal_path, 2500))
+    cluster.wait_until_voting(3)
+
+    def delay_submissions(path, body, forward):
+        if is_submission(path, body) and not delayed_paths:
+            delayed_paths.append(path)
+            signal_path.touch()
+        return forward(3)
+
+    delayed_paths, retry = [], Payment(SENDER, reference, TRANSFER, created_at=get_retry_time())
+    client = create_client(cluster, [start_http_proxy(cluster, delay_submissions)], "c", timeout_s=SETUP_TIMEOUT_S)
+    assert (type(client.send_payment(sender.key, retry)), read_balance(cluster)) == (Mismatch, expected_balance)
+
+
 @pytest.fixture(scope="module")
 def file_cluster() -> Iterator[Cluster]:
     with Cluster(account_count=16) as cluster:
@@ -242,6 +271,44 @@ def test_gap_in_a_statement_does_not_hide_a_later_paid_row(file_cluster):
     assert (result.returncode, "account 2" in result.stderr) == (3, True)
 
 
+def start_pruned_proxy(cluster: Cluster) -> str:
+    response = 410, b'{"error": {"code": "history_unavailable", "message": "pruned by the proxy"}}'
+    return start_http_proxy(cluster, lambda path, _, forward: response if "/statement" in path else forward(0))
+
+
+def start_complete_proxy(cluster: Cluster, hides_receipts: bool = False) -> str:
+    def omit_receipts(path, _, forward):
+        status, body = forward(0)
+        if status != 200 or not (hides_receipts and "/payments/lookup" in path):
+            return status, body
+        payments = [payment | {"status": "unknown", "receipt": None} for payment in json.loads(body)["payments"]]
+        return status, json.dumps({"payments": payments}).encode()
+
+    return start_http_proxy(cluster, omit_receipts)
+
+
+@pytest.mark.bug(3570)
+def test_second_node_shows_the_paid_row_that_the_first_one_lacks(file_cluster):
+    cluster, command_line = file_cluster, build_pay_command(file_cluster, "second-node")
+    cluster.run_command(f"{command_line} --from=2", nodes=[start_pruned_proxy(cluster)])
+    expected = (3, read_balance(cluster))
+    nodes = [start_pruned_proxy(cluster), start_complete_proxy(cluster)]
+    result = cluster.try_command(f"{command_line} --from=4", nodes=nodes, machine="b")
+    assert (result.returncode, read_balance(cluster)) == expected
+    assert "account 2" in result.stderr
+
+
+@pytest.mark.bug(3571)
+def test_entry_without_a_receipt_does_not_count_as_unpaid(file_cluster):
+    cluster, command_line = file_cluster, build_pay_command(file_cluster, "no-receipt")
+    cluster.run_command(f"{command_line} --from=2")
+    expected = (3, read_balance(cluster))
+    nodes = [start_complete_proxy(cluster, hides_receipts=True)]
+    result = cluster.try_command(f"{command_line} --from=4", nodes=nodes, machine="b")
+    assert (result.returncode, read_balance(cluster)) == expected
+    assert "no node supplies that receipt" in result.stderr
+
+
 @pytest.mark.bug(3452)
 @pytest.mark.parametrize("machine", ["a", "b"])
 def test_cancelled_batch_is_not_paid_after_another_sender_has_paid_it(file_cluster, machine):
@@ -255,10 +322,46 @@ def test_cancelled_batch_is_not_paid_after_another_sender_has_paid_it(file_clust
     assert "account 2" in result.stderr
 
 
+@pytest.mark.bug(3064)
+def test_rejected_row_is_retried_although_its_lookup_has_timed_out(file_cluster):
+    cluster, command_line = file_cluster, f"{build_pay_command(file_cluster, 'archived', recipient=15)} --from=2"
+    cluster.run_command(f"{command_line} --deadline=2020-01-01T00:00:00Z", nodes=[0], expected_status=1)
+    expected_balance = read_balance(cluster, 15) + 10
+
+    def time_out_lookups(path, _, forward):
+        status, body = forward(0)
+        if status != 200 or "/orders/lookup" not in path:
+            return status, body
+        return status, body[: LIST_HEADER.size] + bytes([UNKNOWN]).ljust(16, b"\0")
+
+    result = cluster.try_command(
+        f"{command_line} --retry-rejected", nodes=[start_http_proxy(cluster, time_out_lookups)]
+    )
+    assert (result.returncode, read_balance(cluster, 15)) == (0, expected_balance)
+
+
 @pytest.mark.bug(3457)
 def test_another_payers_file_with_equal_row_ids_and_recipients_is_paid(file_cluster):
     file_cluster.run_command(f"{build_pay_command(file_cluster, 'tax')} --from=2")
     file_cluster.run_command(f"{build_pay_command(file_cluster, 'tax', amount=11)} --from=4")
+
+
+@mark_known_bug(3331, is_strict=True)
+@pytest.mark.parametrize("cause", ["pruned", "unsampled"])
+def test_row_is_paid_once_if_no_sampled_statement_shows_it(file_cluster, cause):
+    cluster, recipient = file_cluster, 14
+    # Rows 0, 2, 4, 6 and 8 are the sample. A row is rejected if its account does not exist.
+    recipients = [recipient] if cause == "pruned" else [999, recipient, *[999] * 7]
+    rows = "".join(f"row-{index},{account},1\n" for index, account in enumerate(recipients))
+    (cluster.directory / f"{cause}.csv").write_text(f"id,to,amount\n{rows}")
+    options = f"--batch-id={cause} --created-at={format_current_time()} --total={len(recipients)} {TIMEOUT_OPTION}"
+    expected_balance = read_balance(cluster, recipient) + 1
+    cluster.try_command(f"pay {cause}.csv {options} --from=2")
+    assert read_balance(cluster, recipient) == expected_balance
+    nodes = [start_pruned_proxy(cluster) if cause == "pruned" else 0]
+    cluster.try_command(f"pay {cause}.csv {options} --from=4", nodes=nodes, machine="b")
+    with check_regression():
+        assert read_balance(cluster, recipient) == expected_balance
 
 
 @mark_known_bug(3330, is_strict=True)

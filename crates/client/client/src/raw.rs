@@ -164,8 +164,8 @@ impl RawClient {
         Self { is_copy, ..self.clone() }
     }
 
-    /// Without `is_local` a read waits for the barrier, and only [`Self::check_min_height`] enforces `min_height`.
-    pub(crate) fn with_local_reads(&self, is_local: bool) -> Self {
+    /// Without `is_local` a read waits for the barrier, and only the caller enforces `min_height`.
+    pub fn with_local_reads(&self, is_local: bool) -> Self {
         Self { is_local, ..self.clone() }
     }
 

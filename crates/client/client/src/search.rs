@@ -134,8 +134,8 @@ impl Client {
     }
 
     /// Asks one node for `keys`, and then every node for those without a final value, until each has one or K4 ends the
-    /// wait. `fetch` returns a proved value or `None` for each of its keys.
-    pub(crate) async fn search_nodes<K: Copy, T: Clone, F: Future<Output = Result<Vec<Option<T>>, ClientError>>>(
+    /// wait. `fetch` returns a value or `None` for each of its keys, and is responsible for its verification.
+    pub async fn search_nodes<K: Copy, T: Clone, F: Future<Output = Result<Vec<Option<T>>, ClientError>>>(
         &self,
         keys: &[K],
         is_final: impl Fn(&T) -> bool + Copy,

@@ -5,11 +5,11 @@ use std::io::ErrorKind;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::join_all;
-use qledger_client::{Client, ClientError, RawClient, RequestKind};
-use qledger_schema::{ErrorCode, ReceiptView, StatementEntry};
-use qledger_types::{AccountId, PaymentId, Reference};
+use qledger_client::{Client, ClientError, RawClient};
+use qledger_schema::{Direction, ErrorCode, ReceiptView, StatementEntry};
+use qledger_types::{AccountId, PaymentId, Reference, TransactionKind};
 use serde::{Deserialize, Serialize};
 use tokio::task::JoinHandle;
 
@@ -104,7 +104,7 @@ struct SampledRow {
 
 /// Searches some recipients' statements in the background. The task fails if another sender has paid one of their rows.
 /// Otherwise its value says whether every search was completed.
-pub fn start_recipient_check(run: &Run) -> JoinHandle<Result<Result<(), ClientError>>> {
+pub fn start_recipient_check(run: &Run) -> JoinHandle<Result<Result<()>>> {
     let rows = sample_rows(run, MAX_SAMPLED_ROWS).map(|row| SampledRow {
         id: row.id.clone(),
         from: row.from,
@@ -127,40 +127,66 @@ pub fn start_recipient_check(run: &Run) -> JoinHandle<Result<Result<(), ClientEr
     })
 }
 
-/// Only a proved receipt refuses the batch, so no node can. `None` proves nothing.
-async fn find_other_payment(client: &Client, row: &SampledRow) -> Result<Option<ReceiptView>, ClientError> {
-    let fetch_entries = |node: RawClient| async move {
-        match fetch_latest_entries(&node, row.to).await {
-            // Every node gives this answer for another member's or a missing account, so no stopped node is awaited.
-            Err(error) if matches!(error.get_code(), Some(ErrorCode::Forbidden | ErrorCode::NotFound)) => {
-                Ok(Vec::new())
-            }
-            result => result,
-        }
+/// Only a proved receipt refuses the batch. `None` proves nothing.
+async fn find_other_payment(client: &Client, row: &SampledRow) -> Result<Option<ReceiptView>> {
+    let search_nodes = async |is_final: fn(&RowEntry) -> bool| {
+        let fetch = |node: RawClient, _| async move { Ok(vec![find_row_entry(&node, row).await?]) };
+        client.search_nodes(&[()], is_final, fetch).await.map(|mut entries| entries.remove(0))
     };
-    let entries = client.get_node_set().run_hedged(RequestKind::Read, fetch_entries).await?;
+    let Some(RowEntry::Present(id)) = search_nodes(|_| true).await? else { return Ok(None) };
+    let receipt = match client.find_references(&[id]).await {
+        // The payer is another member.
+        Err(error) if error.is_forbidden() => return Ok(None),
+        result => result?.remove(0).filter(|receipt| receipt.reason.is_none()),
+    };
+    // One node's false entry must not block the batch.
+    ensure!(
+        receipt.is_some() || search_nodes(|entry| *entry == RowEntry::Absent).await? == Some(RowEntry::Absent),
+        "the statement of account {} shows that account {} has paid row {:?}, but no node supplies that receipt; \
+         list an archive node",
+        row.to,
+        id.from,
+        row.id
+    );
+    Ok(receipt.filter(|receipt| (receipt.to, receipt.amount.0) == (Some(row.to), row.amount)))
+}
+
+/// A node's unverified claim about another sender's payment of a row, among the recipient's latest entries.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum RowEntry {
+    Present(PaymentId),
+    Absent,
+}
+
+/// `None` if that entry may be among those that the node lacks.
+async fn find_row_entry(node: &RawClient, row: &SampledRow) -> Result<Option<RowEntry>, ClientError> {
+    let (entries, is_complete) = match fetch_latest_entries(node, row.to).await {
+        // Every node gives this answer for another member's or a missing account, so no stopped node is awaited.
+        Err(error) if matches!(error.get_code(), Some(ErrorCode::Forbidden | ErrorCode::NotFound)) => {
+            (Vec::new(), true)
+        }
+        result => result?,
+    };
     let is_row = |entry: &&StatementEntry| {
         row.references.contains(&entry.reference)
-            && entry.amount.0 == row.amount
+            && (entry.kind, entry.direction, entry.amount.0)
+                == (TransactionKind::Transfer, Direction::Credit, row.amount)
             && entry.counterparty != Some(row.from)
     };
     let build_id = |entry: &StatementEntry| Some(PaymentId { from: entry.counterparty?, reference: entry.reference });
-    let Some(id) = entries.iter().find(is_row).and_then(build_id) else { return Ok(None) };
-    let receipt = match client.find_references(&[id]).await {
-        // The payer is another member.
-        Err(error) if error.is_forbidden() => None,
-        result => result?.pop().flatten(),
-    };
-    Ok(receipt
-        .filter(|receipt| receipt.reason.is_none() && (receipt.to, receipt.amount.0) == (Some(row.to), row.amount)))
+    let id = entries.iter().find(is_row).and_then(build_id);
+    Ok(id.map(RowEntry::Present).or(is_complete.then_some(RowEntry::Absent)))
 }
 
-/// The result is unverified and unordered. It may lack the entries before a gap in the node's history.
-async fn fetch_latest_entries(node: &RawClient, account: AccountId) -> Result<Vec<StatementEntry>, ClientError> {
-    let view = node.get_account(account, false).await?;
+/// The entries are unverified and unordered. The flag is false if the node's history has a gap among them.
+async fn fetch_latest_entries(
+    node: &RawClient,
+    account: AccountId,
+) -> Result<(Vec<StatementEntry>, bool), ClientError> {
+    let view = node.with_local_reads(false).get_account(account, false).await?;
     let (node, mut entries) = (node.with_min_height(view.height), Vec::new());
     let mut unread = view.entry_count.saturating_sub(MAX_RECIPIENT_ENTRIES as u64)..view.entry_count;
-    let mut after_entry = unread.start;
+    let (mut after_entry, expected_count) = (unread.start, (unread.end - unread.start) as usize);
     // A binary search for the first entry after the node's last gap, which needs one request if it has none.
     while !unread.is_empty() {
         let limit = (unread.end - after_entry) as usize;
@@ -177,5 +203,6 @@ async fn fetch_latest_entries(node: &RawClient, account: AccountId) -> Result<Ve
         entries.extend(page);
         after_entry = unread.start.midpoint(unread.end);
     }
-    Ok(entries)
+    let is_complete = entries.len() >= expected_count;
+    Ok((entries, is_complete))
 }

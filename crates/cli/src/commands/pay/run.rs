@@ -39,7 +39,7 @@ pub struct Progress {
     pub rows: Vec<RowProgress>,
     /// The creation time of each attempt that is known to exist.
     pub attempt_times: Vec<u64>,
-    /// A submission may return an old receipt, so a cancel is this run's only above this height (O11).
+    /// A submission may return an old receipt, so a result is this run's only above this height (O11).
     start_height: Height,
 }
 
@@ -106,9 +106,10 @@ impl Run {
         if progress.attempt_times.is_empty() || self.may_pay(progress) {
             store_new_batch(self)?;
         }
-        if self.mode == Mode::Cancel {
-            progress.start_height = records.prove_current_height(&keys).await?;
-        }
+        progress.start_height = match self.mode {
+            Mode::Cancel => records.prove_current_height(&keys).await?,
+            Mode::Pay | Mode::RetryRejected => self.client.get_verified_height(),
+        };
         let mut fruitless_count = 0;
         while let Some(attempt) = progress.rows.iter().filter_map(RowProgress::get_open_attempt).min() {
             let indexes = progress.list_open_rows(attempt);
