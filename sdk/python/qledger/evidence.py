@@ -4,9 +4,11 @@ import math
 import struct
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
+from typing import TypeVar
 
 from .chain import VerifiedHeader
-from .errors import ApiError, VerificationError
+from .deadlines import CALL_DEADLINE
+from .errors import ApiError, UnavailableError, VerificationError
 from .outcomes import Evidence
 from .proofs import EXPIRED, OTHER_BODY, REJECTED, SETTLED, UNKNOWN, AbsenceProof, Claim, decode_results
 from .read_certificates import ABSENCE
@@ -24,6 +26,24 @@ PROVABLE_STATES = (*RECEIPT_STATES, EXPIRED)
 
 # A node's claim about one order, with what its answer proves.
 Answer = tuple[Claim, Evidence]
+T = TypeVar("T")
+
+
+class ProofProgress:
+    """The final answers that one call's lookups have proved. They outlive an attempt, and are shared by its copies."""
+
+    def __init__(self) -> None:
+        self.answers: dict[Order, Answer] = {}
+
+    def run_step(self, step: Callable[[], T]) -> T:
+        """Repeat `step` after a timeout in which it proved an answer, unless the call has a deadline (K17)."""
+        while True:
+            previous_count = len(self.answers)
+            try:
+                return step()
+            except UnavailableError:
+                if len(self.answers) == previous_count or CALL_DEADLINE.get() < math.inf:
+                    raise
 
 
 def compute_last_second(end_ms: int) -> int:
@@ -58,10 +78,14 @@ class EvidenceReader:
                     raise
         return answers
 
-    def complete_answers(self, node: Node, orders: Sequence[Order], answers: list[Answer]) -> list[Answer]:
+    def complete_answers(
+        self, node: Node, orders: Sequence[Order], answers: list[Answer], progress: ProofProgress
+    ) -> list[Answer]:
         """Request the proofs that `answers` lack. An answer has those of only a few blocks (K17)."""
         previous_count = math.inf
         while True:
+            if progress.answers:
+                answers = [progress.answers.get(order, answer) for order, answer in zip(orders, answers, strict=True)]
             indexes = [
                 index
                 for index, (claim, evidence) in enumerate(answers)
@@ -72,6 +96,8 @@ class EvidenceReader:
             previous_count = len(indexes)
             for index, answer in zip(indexes, self._fetch_answers(node, [orders[i] for i in indexes]), strict=True):
                 answers[index] = answer
+                if answer[1].is_final():
+                    progress.answers[orders[index]] = answer
         for index in indexes:
             if answers[index][0].state != UNKNOWN:
                 raise VerificationError(f"the result of reference {orders[index].id[1].hex()} has no proof")

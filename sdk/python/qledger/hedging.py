@@ -52,6 +52,8 @@ class RequestKind:
 
     hedge_delay_s: float
     transaction_count: int = 0
+    # Whether a further copy would share a link that is known to be slow (K31).
+    is_limited_upload: bool = False
 
     @classmethod
     def from_block_interval(cls, block_interval_s: float, transaction_count: int = 0) -> Self:
@@ -324,8 +326,9 @@ class Call(Generic[T]):
                     self._nodes.probe_alternatives(url, MAX_FANOUT)
             # If no node is available, they are all overloaded or the client is, and another copy helps nothing.
             has_failed_probe = self._nodes.health[url].failed_probe_time > self._start_times[url]
-            # A download that fills the link delays the probes.
-            if has_failed_probe and self._nodes.count_available() and not self._is_downloading(url):
+            # A download or upload that fills the link delays the probes.
+            is_link_busy = self._kind.is_limited_upload or self._is_downloading(url)
+            if has_failed_probe and self._nodes.count_available() and not is_link_busy:
                 self._probed_urls.remove(url)
                 self._target_count += 1
 

@@ -10,7 +10,7 @@ import msgspec
 from .actions import EncodedAction
 from .commitments import open_proof
 from .errors import NODE_ERRORS, UnavailableError, VerificationError
-from .evidence import Answer, EvidenceReader
+from .evidence import Answer, EvidenceReader, ProofProgress
 from .hedging import DOWNLOAD, MAX_FANOUT, READ
 from .outcomes import Evidence
 from .proofs import PENDING, UNKNOWN, Claim
@@ -106,11 +106,14 @@ class Lookup:
         return list(values)
 
     def find_evidence(self, orders: Sequence[Order]) -> list[Evidence]:
+        progress = ProofProgress()
+
         def fetch_evidence(node: Node, part: list[Order]) -> list[Evidence]:
-            answers = self.evidence.complete_answers(node, part, [(Claim(UNKNOWN), Evidence())] * len(part))
+            answers = self.evidence.complete_answers(node, part, [(Claim(UNKNOWN), Evidence())] * len(part), progress)
             return [evidence for _, evidence in answers]
 
-        return [found or Evidence() for found in self._search_nodes(orders, fetch_evidence, Evidence.is_final)]
+        values = progress.run_step(lambda: self._search_nodes(orders, fetch_evidence, Evidence.is_final))
+        return [found or Evidence() for found in values]
 
     def poll_orders(self, orders: Sequence[Order], min_height: int) -> list[Evidence | None]:
         """Ask every node. None stands for an order that all of them report as pending at `min_height` or later."""
@@ -119,7 +122,7 @@ class Lookup:
         def fetch_answers(node: Node) -> None:
             node = node.replace_min_height(max(node.min_height, min_height))
             answers = [(Claim(UNKNOWN), Evidence())] * len(orders)
-            answers_by_url[node.url] = self.evidence.complete_answers(node, orders, answers)
+            answers_by_url[node.url] = self.evidence.complete_answers(node, orders, answers, ProofProgress())
 
         self.session.ask_every_node(DOWNLOAD, fetch_answers, lambda: False)
         responses = list(answers_by_url.values())

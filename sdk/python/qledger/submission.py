@@ -4,14 +4,14 @@ import math
 import threading
 import time
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 
 from .actions import CANCEL_KIND, LEG_KIND
 from .coalescing import Coalescer, Request, Waiter
 from .deadlines import CALL_DEADLINE
 from .errors import ApiError, QledgerError, UnavailableError, sanitize_text
-from .evidence import Answer, EvidenceReader
+from .evidence import Answer, EvidenceReader, ProofProgress
 from .hedging import MAX_INTERACTIVE_TRANSACTIONS, MAX_RETRY_DELAY_S, READ, RETRY_DELAY_S, Call, RequestKind
 from .outcomes import INVALID_SIGNATURE, build_unknown
 from .proofs import PENDING, REFUSED
@@ -56,6 +56,7 @@ class Batch:
 
     waiters: list[Waiter[Sequence[Unit]]]
     units: list[Unit]
+    progress: ProofProgress = field(default_factory=ProofProgress)
 
 
 def is_closed(units: Sequence[Unit]) -> bool:
@@ -180,21 +181,23 @@ class Submitter:
         if row_count > MAX_INTERACTIVE_TRANSACTIONS and CALL_DEADLINE.get() == math.inf:
             self._upload_window.run_submission(partial(self._submit_bulk, signed, kind))
         elif row_count:
-            self._session.run_call(kind, partial(self._submit_to_node, signed, threading.Event()))
+            self._submit_hedged(signed, kind, threading.Event())
 
     def _submit_bulk(self, batch: Batch, kind: RequestKind, is_limited: bool) -> None:
         session, answered = self._session, threading.Event()
         if is_limited:
-            kind = RequestKind(
-                max(kind.hedge_delay_s, session.timeout_s * LIMITED_HEDGE_FRACTION), kind.transaction_count
-            )
+            hedge_delay_s = max(kind.hedge_delay_s, session.timeout_s * LIMITED_HEDGE_FRACTION)
+            kind = RequestKind(hedge_delay_s, kind.transaction_count, is_limited_upload=True)
         session.prepare_call()
         try:
-            session.run_call(kind, partial(self._submit_to_node, batch, answered))
+            self._submit_hedged(batch, kind, answered)
         except UnavailableError as error:
             if answered.is_set() or not self._is_any_node_reachable():
                 raise
             raise UploadTimeoutError(str(error)) from error
+
+    def _submit_hedged(self, batch: Batch, kind: RequestKind, answered: threading.Event) -> None:
+        batch.progress.run_step(lambda: self._session.run_call(kind, partial(self._submit_to_node, batch, answered)))
 
     def _is_any_node_reachable(self) -> bool:
         timeout_s = self._session.timeout_s * STATUS_TIMEOUT_FRACTION
@@ -242,13 +245,16 @@ class Submitter:
             if (delay_s := next_request_time - time.monotonic()) > 0:
                 time.sleep(delay_s)
             next_request_time = time.monotonic() + RETRY_DELAY_S
-            responses = nodes.workers.map_concurrently(partial(self._send_request, node, limit, answered), requests)
+            send_request = partial(self._send_request, node, limit, answered, batch.progress)
+            responses = nodes.workers.map_concurrently(send_request, requests)
             if not any(response.needs_resend for response in responses):
                 # A retryable reason takes precedence, because the call ends once no node gives one.
                 errors = (error for response in responses for error in response.errors)
                 refusal = max(errors, key=lambda error: error.is_retryable, default=None)
 
-    def _send_request(self, node: Node, max_row_count: int, answered: threading.Event, rows: Rows) -> Response:
+    def _send_request(
+        self, node: Node, max_row_count: int, answered: threading.Event, progress: ProofProgress, rows: Rows
+    ) -> Response:
         """Set `answered` if the node's response shows that the link has carried the request."""
         chain_id = self._session.chain.chain_id
         body = encode_records(b"QLTX", chain_id, 0, [data for _, data in rows])
@@ -264,4 +270,4 @@ class Submitter:
         answered.set()
         orders = [tracker.order for tracker, _ in rows]
         answers = self._evidence.verify_answer(node, orders, data)
-        return record_answers(chain_id, rows, self._evidence.complete_answers(node, orders, answers))
+        return record_answers(chain_id, rows, self._evidence.complete_answers(node, orders, answers, progress))

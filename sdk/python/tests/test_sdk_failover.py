@@ -12,6 +12,7 @@ from devnet_process import wait_until
 from qledger import Client, Settled, UnavailableError
 from qledger.errors import TransportError
 from qledger.hedging import READ, Call, RequestKind
+from qledger.submission import Batch
 from qledger.transport import Node
 
 # Below the timeout of one request, so a call succeeds only if it leaves the silent node early.
@@ -145,6 +146,29 @@ def test_hedged_submission_is_marked_until_the_original_may_be_lost(
 
     Call(nodes, RequestKind(0.1, transaction_count=1), 1, 60, lose_original).collect_answers()
     assert sorted(marks) == [False, is_marked]
+
+
+@pytest.mark.bug(3432)
+@pytest.mark.parametrize(("is_limited", "expected_count"), [(True, 1), (False, 2)])
+def test_failed_probe_copies_no_upload_in_a_limited_window(
+    network: Network, monkeypatch: pytest.MonkeyPatch, is_limited: bool, expected_count: int
+) -> None:
+    submitter = network.create_client(*[network.honest_handler] * 2)._components.submitter
+    started_urls = set[str]()
+
+    def fail_first_probe(call: Call[None], _: object) -> dict[str, None]:
+        call._start_attempts()
+        call._nodes.health[next(iter(call._start_times))].failed_probe_time = math.inf
+        call._probe_open_nodes()
+        call._start_attempts()
+        started_urls.update(call._start_times)
+        return dict.fromkeys(list(started_urls)[:1])
+
+    monkeypatch.setattr(submitter._session, "prepare_call", lambda: False)
+    monkeypatch.setattr(Call, "collect_answers", fail_first_probe)
+    monkeypatch.setattr("qledger.hedging.PROBE_INTERVAL_S", math.inf)
+    submitter._submit_bulk(Batch([], []), RequestKind(3600, transaction_count=4096), is_limited)
+    assert len(started_urls) == expected_count
 
 
 def test_faster_node_becomes_preferred(network: Network) -> None:

@@ -224,8 +224,9 @@ impl<'a> Call<'a> {
                     }
                 }
                 Some(probed) = probes.next() => {
-                    // A download that fills the link delays the probes.
-                    self.target_count += usize::from(probed.is_ok() && !self.is_downloading());
+                    // A download or upload that fills the link delays the probes.
+                    let is_link_busy = self.is_downloading() || node_set.is_limited_upload(self.kind);
+                    self.target_count += usize::from(probed.is_ok() && !is_link_busy);
                 }
                 () = sleep_until(wake_time) => self.hedge_if_late(requests.len(), answers.len()),
             }
@@ -458,8 +459,34 @@ impl<'a> Call<'a> {
 
 #[cfg(test)]
 mod tests {
+    use futures_util::FutureExt;
+
     use super::*;
+    use crate::failover::SubmissionEnd;
     use crate::{ClientOptions, StateLocation};
+
+    #[tokio::test(start_paused = true)]
+    async fn test_bug_3432_failed_probe_copies_no_upload_in_a_limited_window() {
+        let listeners = [(); 2].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+        let urls = listeners.each_ref().map(|listener| format!("http://{}", listener.local_addr().unwrap()));
+        let options = ClientOptions { state: StateLocation::Memory, ..ClientOptions::default() };
+        let timeout = options.timeout;
+        let node_set = &NodeSet::new(qledger_types::Hash::ZERO, Duration::from_secs(1), &urls, options).unwrap();
+        let attempt_count = &std::cell::Cell::new(0);
+        let upload_chunk = move |_| {
+            attempt_count.update(|count| count + 1);
+            tokio::time::sleep(timeout / 2).map(Ok)
+        };
+        let submit = || async move {
+            if !node_set.upload_window.is_limited() {
+                return SubmissionEnd::UploadTimeout(ClientError::Timeout { timeout, last_error: String::new() });
+            }
+            let kind = RequestKind::Submission { transaction_count: 4096 };
+            SubmissionEnd::Finished(node_set.run_hedged(kind, upload_chunk).await)
+        };
+        node_set.upload_window.run_submission(timeout, submit).await.unwrap();
+        assert_eq!((attempt_count.get(), node_set.is_available(0)), (1, false));
+    }
 
     #[tokio::test]
     async fn attempt_is_a_copy_only_beside_a_recent_one_at_an_available_node() {

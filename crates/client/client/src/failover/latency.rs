@@ -57,11 +57,15 @@ impl NodeSet {
         }
     }
 
+    /// K31: whether a further copy of the request would share a link that is known to be slow.
+    pub(super) fn is_limited_upload(&self, kind: RequestKind) -> bool {
+        matches!(kind, RequestKind::Submission { .. }) && kind.is_bulk() && self.upload_window.is_limited()
+    }
+
     /// How long after its latest copy a request is late, if it was already hedged `hedge_count` times.
     pub fn get_hedge_delay(&self, kind: RequestKind, hedge_count: u32) -> Duration {
         let (stall_timeout, block_interval) = (self.options.stall_timeout, self.get_block_interval());
-        // K31: a further copy would share a link that is known to be slow.
-        if matches!(kind, RequestKind::Submission { .. }) && kind.is_bulk() && self.upload_window.is_limited() {
+        if self.is_limited_upload(kind) {
             return self.options.timeout * 2 / 3;
         }
         // Without `max_delay`, a node could raise the delay indefinitely by always answering just before it.
