@@ -201,9 +201,12 @@ impl Harness {
         let deadline = std::time::Instant::now() + Duration::from_secs(30);
         let answer = loop {
             match self.runtime.block_on(client.submit_batch(&chain_id, &transactions, Duration::ZERO)) {
+                // A node that rebuilds its index after a crash answers `overloaded`.
                 Err(error)
-                    if error.get_code() == Some(qledger_schema::ErrorCode::RateLimited)
-                        && std::time::Instant::now() < deadline =>
+                    if matches!(
+                        error.get_code(),
+                        Some(qledger_schema::ErrorCode::RateLimited | qledger_schema::ErrorCode::Overloaded)
+                    ) && std::time::Instant::now() < deadline =>
                 {
                     std::thread::sleep(error.get_retry_after())
                 }
