@@ -7,6 +7,7 @@ A model tester found it on the previous release, where all 1,000 rejected rows o
 **Cause** (inferred for those nine, and reproduced through a proxy). A lookup that times out proves nothing, so the row is sent in its first attempt again, which returns the old rejection. The run took that for its own result, and retries no row twice.
 
 **Fix.** A result is the run's own only above the height that the run had verified before it sent anything. `--cancel` already had such a rule.
+The script then paid all 1,000 rows, in 37 s (measured once).
 
 **Test.** `test_rejected_row_is_retried_although_its_lookup_has_timed_out` in `testing/system/payments/test_repeat_with_changed_options.py`.
 

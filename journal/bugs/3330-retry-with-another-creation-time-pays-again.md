@@ -19,7 +19,7 @@ and cancel it, which gives `Mismatch` and exit status 5. `cancel` with another t
 | Report `Mismatch` on the refusal alone | A lying node can forward the order and refuse it, and `Mismatch` says that it never settles. Hence the cancel, and `Unknown` for stored bytes without a key |
 
 **What remains.** No state commits to old references, so no proof shows that a reference is unused, and only another consensus rule could change that. The [fault model](../../docs/concepts/fault-model.md#what-a-client-cannot-verify) lists the cases:
-a receiving node that lies or lacks the first block, a retry that waits half a lifetime in the backlog, and a UUIDv7 whose first order had an earlier time than its own.
+a receiving node that lies or lacks the first block, a retry that waits half a lifetime in the backlog, [one beside a pending order](3526-retry-beside-a-pending-order-pays-again.md), and a UUIDv7 whose first order had an earlier time than its own.
 
 **Second fix: a node that is still fetching.** After a state sync, a node searched only the blocks that it had, and admitted the retry. A cancel there said that nothing was paid. That took only a replaced disk and default settings.
 The search now fails while backfill is fetching retained blocks of the last day. Such a node was already unready. So with default settings an honest node covers a day, as the previous release did, unless no peer has those blocks.

@@ -135,6 +135,20 @@ def test_refusal_of_a_repeat_is_not_final_without_a_cancel(cluster, references):
     assert isinstance(client.send_payment(sender.key, payment), OutcomeUnknown)
 
 
+@mark_known_bug(3525, is_strict=True)
+def test_lookup_by_the_id_of_a_cancel_shows_the_paid_reference(cluster, references):
+    client, sender = create_client(cluster, timeout_s=SETUP_TIMEOUT_S), create_genesis_sender(cluster, SENDER)
+    reference, created_at = references[4].pop(), get_retry_time()
+    assert isinstance(
+        client.send_payment(sender.key, Payment(SENDER, reference, TRANSFER, created_at=created_at)), Mismatch
+    )
+    receipts = (entry.receipt for entry in client.iterate_statement(SENDER))
+    (cancel,) = (receipt for receipt in receipts if (receipt.kind, receipt.reference) == ("cancel", reference.bytes))
+    outcome = client.wait_for_outcome(cancel.id)
+    with check_regression():
+        assert isinstance(outcome, Mismatch)
+
+
 @pytest.mark.bug(3520)
 def test_slow_read_does_not_hide_the_payment_of_a_generated_reference(cluster):
     client, sender = create_client(cluster, timeout_s=SETUP_TIMEOUT_S), create_genesis_sender(cluster, SENDER)
