@@ -2,10 +2,11 @@
 
 import math
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, replace
 
 from .arguments import check_integer
+from .deadlines import CALL_DEADLINE, run_with_deadline
 from .errors import ApiError, TransportError, VerificationError
 from .hedging import DOWNLOAD
 from .nodes import STALL_TIMEOUT_S
@@ -51,6 +52,15 @@ class AccountReader:
         answer = self.find_account(account, allow_stale=True)
         return answer if isinstance(answer, Account) else self.get_account(account, allow_stale=False)
 
+    def read_public_keys(self, accounts: Sequence[int]) -> dict[int, bytes]:
+        """The reads run concurrently, within the current call's deadline if it has one."""
+        deadline = CALL_DEADLINE.get()
+
+        def read_key(account: int) -> tuple[int, bytes]:
+            return account, run_with_deadline(deadline, self.get_recent_account, account).public_key
+
+        return dict(self.session.nodes.workers.map_concurrently(read_key, accounts))
+
     def iterate_entries(self, account: Account, after_entry: int) -> Iterator[StatementEntry]:
         page_size = STATEMENT_PAGE_SIZE
         while after_entry < account.entry_count:
@@ -88,6 +98,8 @@ class AccountReader:
             raise VerificationError(f"the statement ends at entry {after_entry}, expected {account.entry_count}")
         heights = sorted({position.height for position in positions})[:MAX_STATEMENT_PAGE_BLOCKS]
         receipts: list[Receipt] = []
+        # On a slow link the page ends with the blocks that are proved by then. Only its first may take the whole time.
+        page_deadline = (time.monotonic() + node.deadline) / 2
         for height in heights:
             try:
                 receipts += self.reader.fetch_receipts(node, [item for item in positions if item.height == height])
@@ -96,6 +108,7 @@ class AccountReader:
                 if not receipts:
                     raise
                 break
+            node = replace(node, deadline=page_deadline)
         entries = [StatementEntry.from_receipt(account.id, receipt) for receipt in receipts]
         accounts = frozenset([account.id])
         for number, entry in enumerate(entries, after_entry + 1):

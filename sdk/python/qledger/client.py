@@ -3,7 +3,7 @@
 import copy
 import os
 import threading
-from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
+from collections.abc import Callable, Generator, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import Future
 from dataclasses import replace
 from functools import partial, wraps
@@ -312,14 +312,21 @@ class Client:
             return [build_unknown(error)] * len(orders)
         return self._submit_chunks(sign_group_orders(self.chain_id, keys, orders), keys)
 
-    @limit_call
-    def prepare_group(self, group: Group) -> list[Transaction]:
-        """Return the unsigned legs. Pass them through each sender's `sign_group` to `submit_transactions`."""
+    def prepare_group(self, group: Group, *, public_keys: Mapping[int, bytes] | None = None) -> list[Transaction]:
+        """Return the unsigned legs. Pass them through each sender's `sign_group` to `submit_transactions`.
+
+        It reads the key of each sender that `public_keys` lacks. A member's token cannot read another member's sender.
+        """
         orders = group.list_orders()
-        self._require_order_rules()
-        senders = {order.id[0] for order in orders}
-        public_keys = {sender: self._components.accounts.get_recent_account(sender).public_key for sender in senders}
-        return [Transaction(self.chain_id, body + bytes(64)) for body in build_group_bodies(orders, public_keys)]
+        keys = {sender: check_bytes(f"public_keys[{sender}]", key, 32) for sender, key in (public_keys or {}).items()}
+        senders = sorted({order.id[0] for order in orders} - keys.keys())
+
+        def read_keys() -> dict[int, bytes]:
+            self._require_order_rules()
+            return self._components.accounts.read_public_keys(senders)
+
+        keys |= self._limit_batch(len(senders), read_keys)
+        return [Transaction(self.chain_id, body + bytes(64)) for body in build_group_bodies(orders, keys)]
 
     def sign_group(self, key: SecretKey, group: Group, prepared: Sequence[Transaction]) -> list[Transaction]:
         """Add the signatures of `key`, if `prepared` is exactly `group`. It asks no node."""

@@ -9,19 +9,19 @@ import msgspec
 
 from .actions import EncodedAction
 from .commitments import open_proof
-from .errors import NODE_ERRORS, UnavailableError, VerificationError
+from .errors import NODE_ERRORS, ApiError, UnavailableError, VerificationError
 from .evidence import Answer, EvidenceReader
 from .hedging import DOWNLOAD, MAX_FANOUT, READ
 from .outcomes import Evidence
-from .proofs import PENDING, UNKNOWN, Claim
+from .proofs import FORBIDDEN, PENDING, REFUSED, UNKNOWN, USED_REFERENCE, Claim
 from .read_certificates import SLOT
-from .reader import Reader, decode_proof
+from .reader import BlockReceipts, OwnReceipts, Reader, decode_proof
 from .records import EXPIRY_CAUSE, HOLD, KINDS, Receipt
 from .schema import U32, U63, MerkleProof, ReceiptPosition, TransactionStatus, decode_json
 from .session import Session
 from .state_pages import HOLDS_TAG, RECORD_SIZE, SupplyView
-from .transactions import Order, PaymentId
-from .transport import Node
+from .transactions import Order, PaymentId, Transaction
+from .transport import Node, encode_records
 
 # A longer lookup is a download.
 MAX_READ_LOOKUPS = 16
@@ -52,6 +52,19 @@ class SlotList(msgspec.Struct):
     slots: tuple[SlotView | None]
     height: U63 = 0
     certificates: list[str] = []
+
+
+class HoldView(msgspec.Struct):
+    released_height: U63 | None = None
+
+
+class HoldStatus(msgspec.Struct):
+    view: HoldView | None = None
+
+
+def list_release_receipts(block: BlockReceipts | OwnReceipts, release: Receipt) -> list[Receipt]:
+    """Return `release`, and then the post or void that caused it."""
+    return [release] if release.detail == EXPIRY_CAUSE else [release, block.get_receipt(release.index + 1)]
 
 
 def post_payment_ids(
@@ -112,14 +125,32 @@ class Lookup:
 
         return [found or Evidence() for found in self._search_nodes(orders, fetch_evidence, Evidence.is_final)]
 
-    def poll_orders(self, orders: Sequence[Order], min_height: int) -> list[Evidence | None]:
-        """Ask every node. None stands for an order that all of them report as pending at `min_height` or later."""
+    def _fetch_leg_answers(self, node: Node, orders: Sequence[Order], unit: Sequence[Transaction]) -> list[Answer]:
+        """A member's token cannot look a foreign leg up, but gets its result for the signed `unit` (PR3)."""
+        answers = self.evidence.complete_answers(node, orders, [(Claim(UNKNOWN), Evidence())] * len(orders))
+        indexes = [index for index, (claim, _) in enumerate(answers) if claim[:2] == (REFUSED, FORBIDDEN)]
+        if not indexes or not all(map(Transaction.is_current, unit)):
+            return answers
+        body = encode_records(b"QLTX", self.session.chain.chain_id, 0, [row.data for row in unit])
+        data = node.fetch_bytes("transactions/batch", {"wait_ms": 0, "proof": "true"}, body)
+        unit_orders = [row.decode_order() for row in unit]
+        unit_answers = dict(zip(unit_orders, self.evidence.verify_answer(node, unit_orders, data), strict=True))
+        for index in indexes:
+            claim, evidence = unit_answers[orders[index]]
+            # Only an open order gets this refusal (V44).
+            answers[index] = Claim(PENDING) if claim[:2] == (REFUSED, USED_REFERENCE) else claim, evidence
+        return answers
+
+    def poll_legs(self, orders: Sequence[Order], unit: Sequence[Transaction], min_height: int) -> list[Evidence | None]:
+        """Ask every node. None stands for a leg that all of them report as pending at `min_height` or later.
+
+        The block at `min_height` has cancelled another leg, so no node admits the group in `unit`.
+        """
         answers_by_url: dict[str, list[Answer]] = {}
 
         def fetch_answers(node: Node) -> None:
             node = node.replace_min_height(max(node.min_height, min_height))
-            answers = [(Claim(UNKNOWN), Evidence())] * len(orders)
-            answers_by_url[node.url] = self.evidence.complete_answers(node, orders, answers)
+            answers_by_url[node.url] = self._fetch_leg_answers(node, orders, unit)
 
         self.session.ask_every_node(DOWNLOAD, fetch_answers, lambda: False)
         responses = list(answers_by_url.values())
@@ -176,8 +207,13 @@ class Lookup:
         """Like `find_release`, but an empty list proves that `hold` is open. None if no node proves either (W1)."""
 
         def fetch_state(node: Node, _: object) -> list[list[Receipt] | None]:
-            if self._has_open_slot(node, hold):
-                return [[]]
+            try:
+                if self._has_open_slot(node, hold):
+                    return [[]]
+            except ApiError as error:
+                if error.code != "forbidden":
+                    raise
+                return [self._fetch_payee_release(node, hold)]
             # The first request needs no block of the hold, but gives the reference's earliest release.
             hold_id = hold.sender, hold.reference
             position = fetch_statuses(node, [hold_id])[0].release
@@ -187,6 +223,17 @@ class Lookup:
             return [release if release and release[0].is_release_of(hold) else None]
 
         return self._search_nodes([hold], fetch_state)[0]
+
+    def _fetch_payee_release(self, node: Node, hold: Receipt) -> list[Receipt] | None:
+        """A payee's member token cannot look the sender's reference up, but reads the hold by its id (PR2)."""
+        view = node.fetch_json(f"transactions/{hold.id.hex()}", {}, HoldStatus).view
+        if view is None or view.released_height is None:
+            return None
+        block = self.reader.fetch_readable_receipts(node, view.released_height)
+        for receipt in block.select_receipts(frozenset([hold.sender])):
+            if receipt.is_release_of(hold):
+                return list_release_receipts(block, receipt)
+        raise VerificationError(f"block {view.released_height} has no release of hold {hold.id.hex()}")
 
     def _has_open_slot(self, node: Node, hold: Receipt) -> bool:
         answer = post_payment_ids(node, "slots/lookup", [(hold.sender, hold.reference)], SlotList)
@@ -210,4 +257,4 @@ class Lookup:
         release = block.get_receipt(position.index)
         if (release.kind, release.sender, release.reference) != ("release", *hold_id):
             raise VerificationError(f"receipt {release.height}-{release.index} is not the release of the hold")
-        return [release] if release.detail == EXPIRY_CAUSE else [release, block.get_receipt(release.index + 1)]
+        return list_release_receipts(block, release)

@@ -89,11 +89,12 @@ class Payer:
             steps = self._submit_stored_units(units, keys) if is_current else self._find_earlier_outcomes(units)
             found = iter((yield from steps))
             outcomes += (item for unit in units for item in check_stored_bytes(unit, [next(found) for _ in unit]))
+        units_by_index = [unit for unit in split_units(transactions) for _ in unit]
         for indexes in list_group_slices(transactions):
             yield OWN_THREAD
             legs = [leg.decode_order() for leg in transactions[indexes]]
             try:
-                outcomes[indexes] = self.resolver.complete_group(legs, outcomes[indexes])
+                outcomes[indexes] = self.resolver.complete_group(legs, outcomes[indexes], units_by_index[indexes.start])
             except QledgerError as error:
                 outcomes[indexes] = [build_unknown(error)] * len(legs)
         return outcomes

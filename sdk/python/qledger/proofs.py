@@ -34,6 +34,8 @@ MAX_PROVED_BLOCKS = 8
 KEY_SIZE = 24
 SEALED_GROUP_SIZE = 16
 SEALED_KEYS_TAG, WRITE_SET_TAG = 0x41, 0x42
+# The reasons of two refusals.
+USED_REFERENCE, FORBIDDEN = 10, 16
 
 
 class Claim(NamedTuple):

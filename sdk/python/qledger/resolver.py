@@ -110,22 +110,26 @@ class OutcomeResolver:
             return []
         return self.lookup.find_release((sender, action.target[:16]), action)
 
-    def _resolve_open_legs(self, legs: Sequence[Order], outcomes: Sequence[Outcome]) -> list[Outcome]:
+    def _resolve_open_legs(
+        self, legs: Sequence[Order], outcomes: Sequence[Outcome], unit: Sequence[Transaction]
+    ) -> list[Outcome]:
         """After a cancel, a leg without an outcome counts as cancelled if every node reports it as pending (O7)."""
         cancel = next((outcome for outcome in outcomes if isinstance(outcome, Cancelled)), None)
         resolved, indexes = list(outcomes), list_unproved_legs(outcomes)
         if cancel and indexes and all(isinstance(outcomes[index], OutcomeUnknown) for index in indexes):
             orders = [legs[index] for index in indexes]
             with suppress(*NODE_ERRORS, UnavailableError):
-                polled = self.lookup.poll_orders(orders, cancel.receipt.height)
+                polled = self.lookup.poll_legs(orders, unit, cancel.receipt.height)
                 decided = self.decide_outcomes(orders, [evidence or Evidence() for evidence in polled])
                 for index, evidence, outcome in zip(indexes, polled, decided, strict=True):
                     resolved[index] = cancel if evidence is None else outcome
         return resolved
 
-    def complete_group(self, legs: Sequence[Order], outcomes: Sequence[Outcome]) -> list[Outcome]:
-        """Call `decide_group` with the receipts around the first executed leg."""
-        outcomes = self._resolve_open_legs(legs, outcomes)
+    def complete_group(
+        self, legs: Sequence[Order], outcomes: Sequence[Outcome], unit: Sequence[Transaction]
+    ) -> list[Outcome]:
+        """Call `decide_group` with the receipts around the first executed leg. `unit` has the signed legs."""
+        outcomes = self._resolve_open_legs(legs, outcomes, unit)
         executed = {index: item.receipt for index, item in enumerate(outcomes) if isinstance(item, Settled | Rejected)}
         starts, group = [(receipt.height, receipt.index - index) for index, receipt in executed.items()], []
         if starts == starts[:1] * len(legs):

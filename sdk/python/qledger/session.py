@@ -11,12 +11,13 @@ from functools import partial
 from typing import TypeVar
 
 from .ancestry import Proofs
+from .call_queue import CallQueue
 from .chain import VerifiedHeader, check_same_block
 from .coalescing import Scheduler
 from .deadlines import CALL_DEADLINE, compute_step_deadline, compute_step_end, run_with_deadline
 from .errors import NODE_ERRORS, ApiError, ConflictError, UnavailableError, WrongChainError
 from .headers import HeaderReader, fetch_certified
-from .hedging import MAX_FANOUT, READ, Call, RequestKind
+from .hedging import DOWNLOAD, MAX_FANOUT, READ, Call, RequestKind
 from .nodes import STALL_TIMEOUT_S
 from .schema import CertifiedHeader
 from .state import ChainState
@@ -72,6 +73,10 @@ class Session:
         self.run_steps, self.start_steps = scheduler.run_steps, scheduler.start_steps
         # Only its owner can release an RLock, so a call can try that wherever it was interrupted.
         self._survey_lock = threading.RLock()
+        # A submission is coalesced instead, and a wait for a block must not delay a call that could end at once.
+        self._queues_by_kind = {READ: CallQueue(), DOWNLOAD: CallQueue()}
+        # In a halt these reads last until their timeout, and must not delay those that need no read barrier.
+        self._barrier_queue = CallQueue()
         state.repeat_with_proofs = self._repeat_with_proofs
 
     def _repeat_with_proofs(self, step: Callable[[Proofs], None]) -> None:
@@ -90,11 +95,11 @@ class Session:
         max_timeout_s: float = math.inf,
         *,
         first_url: str | None = None,
+        queue: CallQueue | None = None,
     ) -> T:
         """Return the first verified answer, once the header that proves it is durable."""
-        deadline = self._start_call()
-        answers = run_with_deadline(deadline, self._collect_answers, kind, 1, attempt, max_timeout_s, first_url)
-        (answer,) = answers.values()
+        collect_answers = partial(self._collect_answers, kind, 1, attempt, max_timeout_s, first_url)
+        (answer,) = self._run_queued(queue or self._queues_by_kind.get(kind), collect_answers).values()
         self.state.save_head()
         return answer
 
@@ -103,13 +108,15 @@ class Session:
 
         Each waits for its read barrier, unless `allow_stale` (K33).
         """
-        deadline, fanout = self._start_call(), 2 if self.nodes.count_available() > 1 else 1
         arrival_times: dict[str, float] = {}
 
         def read_node(node: Node) -> T:
             return record_arrival(arrival_times, attempt, replace(node, is_local=allow_stale))
 
-        answers = run_with_deadline(deadline, self._collect_answers, READ, fanout, read_node)
+        def collect_answers() -> dict[str, T]:
+            return self._collect_answers(READ, 2 if self.nodes.count_available() > 1 else 1, read_node)
+
+        answers = self._run_queued(self._queues_by_kind[READ] if allow_stale else self._barrier_queue, collect_answers)
         self.nodes.record_heights({url: get_height(answer) for url, answer in answers.items()}, arrival_times)
         self.state.save_head()
         return max(answers.values(), key=get_height)
@@ -124,14 +131,21 @@ class Session:
 
     def ask_every_node(self, kind: RequestKind, attempt: Callable[[Node], None], is_done: Callable[[], bool]) -> None:
         """Wait until every node has answered, K4 ends the wait, or `is_done`."""
-        run_with_deadline(self._start_call(), self._collect_answers, kind, MAX_FANOUT, attempt, is_done=is_done)
+        collect_answers = partial(self._collect_answers, kind, MAX_FANOUT, attempt, is_done=is_done)
+        self._run_queued(self._queues_by_kind.get(kind), collect_answers)
         self.state.save_head()
 
-    def _start_call(self) -> float:
-        """Run `prepare_call`, and return the deadline of the call that it belongs to."""
+    def _run_queued(self, queue: CallQueue | None, step: Callable[[], T]) -> T:
+        """Wait in `queue`, then run `prepare_call` and `step`. The three share the call's timeout."""
         deadline = min(CALL_DEADLINE.get(), time.monotonic() + self.timeout_s)
-        self.prepare_call()
-        return deadline
+
+        def run_steps() -> T:
+            self.prepare_call()
+            return step()
+
+        if queue is None:
+            return run_with_deadline(deadline, run_steps)
+        return run_with_deadline(deadline, queue.run_in_order, compute_step_end(deadline), run_steps)
 
     def _collect_answers(
         self,

@@ -8,13 +8,14 @@ from dataclasses import dataclass
 from functools import partial
 
 from .actions import CANCEL_KIND, LEG_KIND
+from .call_queue import CallQueue
 from .coalescing import Coalescer, Request, Waiter
 from .deadlines import CALL_DEADLINE
 from .errors import ApiError, QledgerError, UnavailableError, sanitize_text
 from .evidence import Answer, EvidenceReader
 from .hedging import MAX_INTERACTIVE_TRANSACTIONS, MAX_RETRY_DELAY_S, READ, RETRY_DELAY_S, Call, RequestKind
 from .outcomes import INVALID_SIGNATURE, build_unknown
-from .proofs import PENDING, REFUSED
+from .proofs import FORBIDDEN, PENDING, REFUSED, USED_REFERENCE
 from .records import Receipt
 from .schema import NodeStatus, TransactionStatus
 from .transactions import TRANSACTION_SIZE, Order, Transaction, list_group_slices, pack_lists
@@ -28,7 +29,8 @@ REQUEST_WAIT_S = 10.0
 SUBMISSION_INTERVAL_S = 0.02
 # The parts of the timeout after which a submission within a limited window is late, and a status request has failed.
 LIMITED_HEDGE_FRACTION, STATUS_TIMEOUT_FRACTION = 2 / 3, 1 / 4
-USED_REFERENCE = 10
+# Each keeps a request open until its transaction has a receipt.
+MAX_RUNNING_RECEIPT_WAITS = 256
 # The HTTP status, error code and message of each refusal.
 REFUSALS = {
     1: (400, "malformed_transaction", "the transaction is malformed"),
@@ -43,7 +45,7 @@ REFUSALS = {
     13: (425, "too_early", "the creation time is over 60 s ahead of the node's clock"),
     14: (503, "too_old", "the creation time is below the floor, and the proof of absence does not exist yet"),
     15: (422, "before_upgrade", "the creation time precedes rule version 4, so no proof of absence exists"),
-    16: (403, "forbidden", "the sender's account does not exist, or does not belong to the token's member"),
+    FORBIDDEN: (403, "forbidden", "the sender's account does not exist, or does not belong to the token's member"),
 }
 MISSING_HISTORY = 410, "history_unavailable", "the node lacks the block that decides the order; list an archive node"
 # The refusals that signing one bulk for each sender, kind and second would not avoid.
@@ -165,6 +167,7 @@ class Submitter:
         self._session, self._evidence = evidence.session, evidence
         self._coalescer = Coalescer(self._session.nodes.workers, SUBMISSION_INTERVAL_S, self._submit_batch)
         self._upload_window = UploadWindow(self._session.timeout_s)
+        self._receipt_queue = CallQueue(MAX_RUNNING_RECEIPT_WAITS)
 
     def build_request(self, units: Sequence[Unit], row_count: int) -> Request:
         """A call that yields this is resumed once every tracker has `evidence` or its `failure`, or with an error."""
@@ -206,7 +209,7 @@ class Submitter:
 
     def wait_for_receipt(self, transaction_id: bytes) -> Receipt:
         kind = RequestKind.from_block_interval(self._session.nodes.block_interval_s)
-        return self._session.run_call(kind, partial(self._wait_at_node, transaction_id))
+        return self._session.run_call(kind, partial(self._wait_at_node, transaction_id), queue=self._receipt_queue)
 
     def _build_wait_query(self, node: Node) -> dict[str, int | str]:
         return {"wait_ms": int(1000 * min(REQUEST_WAIT_S, self._session.timeout_s / 2, node.request_timeout_s / 2))}

@@ -120,6 +120,27 @@ def test_steps_of_a_rust_call_share_its_timeout(cluster):
     assert min(durations_s) >= TIMEOUT_S and max(durations_s) < MAX_DURATION_S, durations_s
 
 
+@pytest.mark.bug(3000)
+def test_key_check_of_cancel_and_group_send_shares_the_timeout(cluster):
+    """The node takes submissions only after the timeout and its grace period, so a slow machine also gives status 3."""
+
+    def run_line(line):
+        request_times = []
+
+        def handle_request(path, body, forward):
+            request_times.append(time.monotonic())
+            outage_s = MAX_DURATION_S if is_submission(path, body) else OUTAGE_S
+            return OVERLOADED if request_times[-1] < request_times[0] + outage_s else forward(0)
+
+        options = {"nodes": [start_http_proxy(cluster, handle_request)], "machine": str(generate_reference())}
+        command_line = f"{line} --reference={generate_reference()} --timeout={TIMEOUT_S}"
+        return start_call(lambda: cluster.try_command(command_line, **options))
+
+    (cluster.directory / "late-legs.csv").write_text("from,to,amount\n1,2,5\n")
+    calls = [run_line("cancel --from=1"), run_line("group send late-legs.csv --total=5")]
+    assert [call.result().returncode for call in calls] == [3, 3]
+
+
 @pytest.mark.bug(1051)
 def test_wait_for_a_silent_node_leaves_time_for_the_lookup_of_a_post(cluster):
     sender, reference = open_account(cluster, 100), generate_reference()

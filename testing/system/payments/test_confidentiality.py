@@ -33,6 +33,7 @@ from qledger import (
     SetCredit,
     Settled,
     Transfer,
+    Void,
     compute_message_hash,
     generate_reference,
 )
@@ -319,16 +320,27 @@ def test_refusal_of_whole_blocks_does_not_weaken_a_stream(network: Network) -> N
 
 
 @pytest.mark.bug(1801)
-@mark_known_bug(1801)
-def test_payee_reads_the_state_of_a_posted_hold(network: Network) -> None:
+@pytest.mark.parametrize(("state", "paid", "expected_status"), [("posted", 6, 0), ("voided", 0, 1)])
+def test_payee_reads_the_state_of_a_released_hold(
+    network: Network, state: str, paid: int, expected_status: int
+) -> None:
     hold = network.execute_action(network.operator, FOREIGN, Hold(21, 7))
-    post = network.execute_action(network.operator, FOREIGN, Post(hold.reference, 6))
-    wait_for_value(lambda: network.member.get_latest_header().height >= post.height)
-    assert "6 paid" in network.run_command(f"receipt {post.id.hex()} --timeout=120")
-    command_line = f"receipt {hold.id.hex()} --timeout=120 --token={TOKENS['member']}"
-    result = network.cluster.try_command(command_line, nodes=TOKEN_NODES)
+    action = Post(hold.reference, paid) if paid else Void(hold.reference)
+    release = network.execute_action(network.operator, FOREIGN, action)
+    wait_for_value(lambda: network.member.get_latest_header().height >= release.height)
+    view = network.member.get_payment_view(hold)
+    assert (view.state, view.paid) == (state, paid) and view == network.operator.get_payment_view(hold)
+    assert state in network.run_command(f"receipt {hold.id.hex()} --timeout=120", expected_status)
+
+
+@pytest.mark.bug(1801)
+@mark_known_bug(1801)
+def test_payee_proves_that_a_hold_is_open(network: Network) -> None:
+    hold = network.execute_action(network.operator, FOREIGN, Hold(21, 7))
+    wait_for_value(lambda: network.member.get_latest_header().height >= hold.height)
+    view = network.member.get_payment_view(hold)
     with check_regression():
-        assert result.returncode == 0, result.stderr
+        assert (view.state, view.is_complete) == ("held", True)
 
 
 @pytest.mark.bug(1680)

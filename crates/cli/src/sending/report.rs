@@ -29,6 +29,10 @@ impl Report {
         Ok(Self { proof_file, is_json: options.json, start: Instant::now() })
     }
 
+    pub fn has_proof_file(&self) -> bool {
+        self.proof_file.is_some()
+    }
+
     /// `advice` is the next step after an unknown outcome.
     pub async fn write_outcome(
         &self,

@@ -12,7 +12,7 @@ use crate::Client;
 /// The steps after a call's deadline share this time, so that a proof that has just arrived can still be completed.
 pub(crate) const GRACE_PERIOD: Duration = Duration::from_secs(2);
 /// A command keeps no progress, so with one timeout the lookups of a larger batch might never finish.
-const MAX_LIMITED_PAYMENTS: usize = 16;
+pub const MAX_LIMITED_PAYMENTS: usize = 16;
 
 tokio::task_local! {
     static CALL_DEADLINE: Instant;

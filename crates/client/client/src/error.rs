@@ -28,7 +28,9 @@ pub enum ClientError {
     /// The node's own claim, so it is final only if every node makes it.
     #[error("{url} serves chain {actual}, expected {expected}; check the genesis file and the node URLs")]
     WrongChain { url: String, actual: Hash, expected: Hash },
-    #[error("no node proves the hold's release, or that it is open at height {height}; list an archive node")]
+    #[error(
+        "no node proves the hold's release, or that it is open at height {height}; list an archive node. A payee's member token can prove only the release"
+    )]
     NoRelease { height: Height },
     /// Proved by the state root.
     #[error("account {id} does not exist: the ledger has {account_count} accounts, verified at height {height}")]

@@ -1,13 +1,15 @@
 //! Groups of transfers that settle together or not at all, exactly once by one reference (K21).
 
 use std::collections::HashMap;
+use std::time::Duration;
 
-use qledger_schema::Outcome;
+use qledger_schema::{Outcome, Refusal};
 use qledger_types::{
-    AccountId, Action, GroupHash, Hash, HashTag, MAX_GROUP_LEGS, PublicKey, Reference, TransactionBody, build_group,
-    build_net_group, check_group, sign_bulk,
+    AccountId, Action, GroupHash, Hash, HashTag, MAX_GROUP_LEGS, OrderId, PublicKey, Reference, Transaction,
+    TransactionBody, build_group, build_net_group, check_group, sign_bulk,
 };
 
+use crate::evidence::Answer;
 use crate::failover::{Fanout, MAX_FANOUT};
 use crate::outcome::list_unproved_legs;
 use crate::payment::build_config_error;
@@ -140,9 +142,41 @@ impl Client {
             }
             let unknown = TransactionOutcome::from_error("a leg has no known result");
             let outcomes = Vec::from_iter(outcomes.into_iter().map(|outcome| outcome.unwrap_or(unknown.clone())));
-            Ok(Some(self.complete_group(&legs, &outcomes).await))
+            Ok(Some(self.complete_group(&legs, &outcomes, &[]).await))
         })
         .await
+    }
+
+    /// A member's token cannot look a foreign leg up, but gets its result for the signed `unit` (PR3). The node must have
+    /// the block that cancelled a leg, so that it cannot admit the group.
+    async fn fetch_leg_answers(
+        &self,
+        node: &RawClient,
+        orders: &[OrderId],
+        unit: &[Transaction],
+    ) -> Result<Vec<Answer>, ClientError> {
+        let mut answers = vec![(Outcome::Unknown, OrderEvidence::default()); orders.len()];
+        self.complete_answers(node, orders, &mut answers).await?;
+        let is_forbidden = |(claim, _): &Answer| *claim == Outcome::Refused(Refusal::Forbidden);
+        let unit_orders: Vec<_> =
+            unit.iter().map(|row| row.body.get_order_id()).collect::<Option<_>>().unwrap_or_default();
+        if unit_orders.is_empty() || !answers.iter().any(is_forbidden) {
+            return Ok(answers);
+        }
+        let (batch, proofs) = node.submit_list(&self.get_chain_id(), unit, true, Duration::ZERO).await?;
+        let unit_answers = self.verify_answer(node, &unit_orders, &batch.outcomes, &proofs).await?;
+        let unit_answers: HashMap<_, _> = unit_orders.iter().zip(unit_answers).collect();
+        for (order, answer) in orders.iter().zip(&mut answers).filter(|(_, answer)| is_forbidden(answer)) {
+            match unit_answers.get(order) {
+                // Only an open order gets this refusal (V44).
+                Some((Outcome::Refused(Refusal::UsedReference), evidence)) => {
+                    *answer = (Outcome::Pending, evidence.clone())
+                }
+                Some(unit_answer) => answer.clone_from(unit_answer),
+                None => {}
+            }
+        }
+        Ok(answers)
     }
 
     /// If a leg is cancelled, asks every node for the legs without an outcome. One that all of them report as pending
@@ -151,6 +185,7 @@ impl Client {
         &self,
         legs: &[Payment],
         outcomes: &mut [TransactionOutcome],
+        unit: &[Transaction],
     ) -> Result<(), ClientError> {
         let find_cancel = |outcome: &TransactionOutcome| match outcome {
             TransactionOutcome::Cancelled(receipt) => Some(receipt.clone()),
@@ -167,8 +202,7 @@ impl Client {
         let orders = &open_legs.iter().map(Payment::get_order_id).collect::<Result<Vec<_>, _>>()?;
         let min_height = self.get_verified_height().max(cancel.height);
         let fetch_answers = |node: RawClient| async move {
-            let mut answers = vec![(Outcome::Unknown, OrderEvidence::default()); orders.len()];
-            self.complete_answers(&node.with_min_height(min_height), orders, &mut answers).await.map(|()| answers)
+            Box::pin(self.fetch_leg_answers(&node.with_min_height(min_height), orders, unit)).await
         };
         let responses = self.node_set.collect_answers(RequestKind::Download, Fanout::All, fetch_answers).await?;
         self.save_head().await?;
@@ -188,15 +222,16 @@ impl Client {
         Ok(())
     }
 
-    /// [`decide_group`], with the receipts around the first executed leg.
+    /// [`decide_group`], with the receipts around the first executed leg. `unit` has the signed legs, or is empty.
     pub(crate) async fn complete_group(
         &self,
         legs: &[Payment],
         outcomes: &[TransactionOutcome],
+        unit: &[Transaction],
     ) -> Vec<TransactionOutcome> {
         let mut outcomes = outcomes.to_vec();
         // After an error the open legs stay unknown, and so does the group.
-        let _ = Box::pin(self.resolve_open_legs(legs, &mut outcomes)).await;
+        let _ = Box::pin(self.resolve_open_legs(legs, &mut outcomes, unit)).await;
         let executed = Vec::from_iter((0..).zip(&outcomes).filter_map(|(leg_index, outcome)| match outcome {
             TransactionOutcome::Executed(receipt) => Some(((receipt.height, receipt.index - leg_index), receipt)),
             _ => None,

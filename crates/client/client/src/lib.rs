@@ -51,6 +51,7 @@ pub use banking::{ReturnError, build_return, check_return};
 pub use bulks::BULK_SIZE;
 pub use chain::VerifiedHeader;
 pub use client::*;
+pub use deadline::MAX_LIMITED_PAYMENTS;
 pub use error::*;
 pub use expiry_proof::ExpiryProof;
 pub use failover::{

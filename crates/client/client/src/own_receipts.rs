@@ -8,6 +8,7 @@ use qledger_types::{Height, Receipt};
 use crate::{Client, ClientError, RawClient};
 
 /// Each is proved.
+#[derive(Clone)]
 pub(crate) enum ReadableReceipts {
     All(Arc<Vec<Receipt>>),
     /// By ascending index. Nothing proves that the node has omitted none.

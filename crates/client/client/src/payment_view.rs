@@ -1,6 +1,7 @@
 //! Proves the receipts from which a payment's view follows (W1).
 
 use std::ops::Range;
+use std::time::Duration;
 
 use qledger_schema::{PaymentView, ReceiptView, Related};
 use qledger_types::{AccountId, Action, Height, PaymentId, TransactionKind};
@@ -115,7 +116,13 @@ impl Client {
     async fn find_release(&self, hold: &ReceiptView) -> Result<Vec<ReceiptView>, ClientError> {
         let id = hold.get_payment_id();
         let fetch_state = |node: RawClient, _| async move {
-            if self.fetch_slots(&node, &[id]).await?[0].is_some_and(|slot| slot.amount == hold.amount.0) {
+            let slots = match self.fetch_slots(&node, &[id]).await {
+                Err(error) if error.is_forbidden() => {
+                    return Ok(vec![Box::pin(self.fetch_payee_release(&node, hold)).await?]);
+                }
+                result => result?,
+            };
+            if slots[0].is_some_and(|slot| slot.amount == hold.amount.0) {
                 return Ok(vec![Some(Vec::new())]);
             }
             // The first request needs no block of the hold, but gives the reference's earliest release.
@@ -133,6 +140,23 @@ impl Client {
         }
         let height = self.get_latest_header().await?.height;
         self.search_nodes(&[id], |_| true, fetch_state).await?.remove(0).ok_or(ClientError::NoRelease { height })
+    }
+
+    /// A payee's member token cannot look the sender's reference up, but reads the hold by its id, and the release (PR2).
+    async fn fetch_payee_release(
+        &self,
+        node: &RawClient,
+        hold: &ReceiptView,
+    ) -> Result<Option<Vec<ReceiptView>>, ClientError> {
+        let view = node.get_transaction(&hold.id, false, Duration::ZERO).await?.view;
+        let Some(height) = view.and_then(|view| view.released_height) else { return Ok(None) };
+        let receipts = self.fetch_readable_receipts(node, height).await?;
+        let locate_release =
+            |(index, receipt): (u32, _)| hold.locate_release(&ReceiptView::new(height, index, &receipt));
+        let indexes = receipts.clone().list_receipts().into_iter().find_map(locate_release);
+        let indexes = indexes
+            .ok_or_else(|| node.reject_response(format!("block {height} has no release of hold {}", hold.id)))?;
+        receipts.list_views(node, height, indexes).map(Some)
     }
 
     /// Proves `claim` as a release of hold `id`. Returns it, and then the post or void that caused it.

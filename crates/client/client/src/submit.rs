@@ -124,13 +124,15 @@ impl Client {
     }
 
     async fn complete_groups(&self, transactions: &[Transaction], outcomes: &mut [TransactionOutcome]) {
-        for (start, first) in transactions.iter().enumerate().filter(|(_, first)| is_leg(first)) {
-            if let Ok(Action::Leg { leg_index: 0, leg_count, .. }) = first.body.parse_action()
+        let units = Vec::from_iter(split_units(transactions).flat_map(|unit| std::iter::repeat_n(unit, unit.len())));
+        for (start, (first, unit)) in transactions.iter().zip(units).enumerate() {
+            if is_leg(first)
+                && let Ok(Action::Leg { leg_index: 0, leg_count, .. }) = first.body.parse_action()
                 && let Some(group) = transactions.get(start..start + usize::from(leg_count))
             {
                 let (legs, outcomes) =
                     (Vec::from_iter(group.iter().map(build_payment)), &mut outcomes[start..][..group.len()]);
-                let completed = self.complete_group(&legs, outcomes).await;
+                let completed = self.complete_group(&legs, outcomes, unit).await;
                 outcomes.clone_from_slice(&completed);
             }
         }

@@ -11,6 +11,7 @@ use qledger_types::{Account, AccountId, MemberId, Receipt, Records, Sides, Trans
 
 use crate::NodeHandle;
 use crate::error::{ApiError, ApiResult};
+use crate::lookup::Lookup;
 use crate::member::Caller;
 use crate::tokens::Scope;
 
@@ -146,6 +147,7 @@ impl Owner {
             if !indexes.clone().any(|index| is_foreign(&index)) {
                 continue;
             }
+            units.owned.extend(indexes.clone().filter(|index| !is_foreign(index)));
             if indexes.clone().filter(is_foreign).all(has_key) && check_unit(unit).is_ok() {
                 units.unverified.extend(indexes.zip(unit.iter().copied()));
             } else {
@@ -160,22 +162,32 @@ impl Owner {
 #[derive(Default)]
 pub struct ForeignUnits {
     forbidden: Vec<usize>,
+    /// The member's own transactions in these units, ascending.
+    owned: Vec<usize>,
     /// They have their senders' keys, so their signatures decide.
     unverified: Vec<(usize, Transaction)>,
 }
 
 impl ForeignUnits {
-    /// The transactions about which the caller may learn nothing.
-    pub async fn list_forbidden(mut self, node: &dyn NodeHandle, caller: &Caller) -> ApiResult<Vec<usize>> {
-        if self.unverified.is_empty() {
-            return Ok(self.forbidden);
+    /// The transactions about which the caller may learn nothing. It can look its own orders up (PR2), so one of them
+    /// keeps its result. Its refusal is replaced, because that can depend on a foreign order.
+    pub async fn list_forbidden(
+        mut self,
+        node: &dyn NodeHandle,
+        caller: &Caller,
+        lookup: &Lookup,
+    ) -> ApiResult<Vec<usize>> {
+        if !self.unverified.is_empty() {
+            let transactions =
+                Arc::new(self.unverified.iter().map(|(_, transaction)| *transaction).collect::<Records<_>>());
+            if !caller.signature_check.confirm_signatures(node, &transactions).await {
+                let positions = caller.signature_check.find_invalid_signatures(node, &transactions).await?;
+                self.forbidden.extend(positions.into_iter().map(|position| self.unverified[position].0));
+            }
         }
-        let transactions =
-            Arc::new(self.unverified.iter().map(|(_, transaction)| *transaction).collect::<Records<_>>());
-        if !caller.signature_check.confirm_signatures(node, &transactions).await {
-            let positions = caller.signature_check.find_invalid_signatures(node, &transactions).await?;
-            self.forbidden.extend(positions.into_iter().map(|position| self.unverified[position].0));
-        }
+        self.forbidden.retain(|index| {
+            self.owned.binary_search(index).is_err() || lookup.verdicts[*index].is_err() || lookup.is_open(*index)
+        });
         Ok(self.forbidden)
     }
 }

@@ -69,11 +69,11 @@ pub async fn admit_transactions(
         }
     };
     let (mut lookup, mut slices, mut units, foreign_units, body) = workers.run_blocking(work).await?;
-    let forbidden = foreign_units.unwrap_or_default().list_forbidden(&*context.node, caller).await?;
+    let forbidden = foreign_units.unwrap_or_default().list_forbidden(&*context.node, caller, &lookup).await?;
     if !forbidden.is_empty() {
         lookup.forbid_orders(&forbidden);
         // Only an open order is a candidate, so any further work on it would show that it is open.
-        units.retain(|unit| lookup.verdicts[unit.start] != Err(Refusal::Forbidden));
+        units.retain(|unit| !lookup.verdicts[unit.clone()].contains(&Err(Refusal::Forbidden)));
         slices = build_slices(body.as_ref(), &units);
     }
     // A paced request mostly waits, and must not exclude other flows meanwhile.

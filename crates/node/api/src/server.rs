@@ -40,6 +40,9 @@ pub(crate) const MAX_BUFFER_BYTES: usize = 128 << 10;
 /// Otherwise the kernel buffers up to 4 MiB for a client that never reads, and the node encodes all of them.
 #[cfg(target_os = "linux")]
 const MAX_UNSENT_BYTES: u32 = 128 << 10;
+/// The kernel refuses a larger value.
+#[cfg(target_os = "linux")]
+const MAX_TCP_USER_TIMEOUT: Duration = Duration::from_millis(i32::MAX as u64);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 pub(crate) const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -163,7 +166,12 @@ async fn serve_socket(
     let io_timeout = context.get_io_timeout();
     socket.set_nodelay(true)?;
     #[cfg(target_os = "linux")]
-    socket2::SockRef::from(&socket).set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
+    {
+        let options = socket2::SockRef::from(&socket);
+        options.set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
+        // A failed host acknowledges nothing, but a stream's keepalives never fill the buffer, so no write would block.
+        options.set_tcp_user_timeout(Some(io_timeout.min(MAX_TCP_USER_TIMEOUT)))?;
+    }
     // The buffers and the boxed future below are allocated only for a client that sends something.
     timeout(io_timeout, socket.peek(&mut [0])).await??;
     // A client that stops reading is disconnected.

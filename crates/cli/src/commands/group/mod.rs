@@ -2,12 +2,13 @@
 
 mod file;
 
+use std::collections::{BTreeSet, HashMap};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
-use qledger_client::{Client, Group, Leg, Payment, TransactionOutcome};
-use qledger_types::{AccountId, Hash, Reference, Signature, SignatureLibrary, Transaction};
+use qledger_client::{Client, ClientError, Group, Leg, MAX_LIMITED_PAYMENTS, Payment, TransactionOutcome};
+use qledger_types::{AccountId, Hash, PublicKey, Reference, Signature, SignatureLibrary, Transaction};
 
 use self::file::{list_missing_signers, print_legs, read_legs, write_legs};
 use super::pay::read_payments;
@@ -73,6 +74,10 @@ pub struct SendArguments {
 pub struct PrepareArguments {
     #[command(flatten)]
     group: GroupArguments,
+    /// A sender's public key, which is then not read from a node; repeatable. A member's token needs it for each sender
+    /// of another member
+    #[arg(long = "public-key", value_name = "ACCOUNT=HEX", value_parser = parse_account_key)]
+    public_keys: Vec<(AccountId, PublicKey)>,
     /// Where the unsigned group is written
     #[arg(long, value_name = "FILE")]
     output: PathBuf,
@@ -130,6 +135,16 @@ pub fn run_command(command: Command) -> Result<ExitCode> {
     }
 }
 
+fn parse_account_key(text: &str) -> Result<(AccountId, PublicKey)> {
+    let (account, key) = text.split_once('=').context("expected ACCOUNT=HEX")?;
+    Ok((account.parse()?, key.parse()?))
+}
+
+/// Makes `steps` share one timeout, unless the keys of `sender_count` senders might not be read within it (K28).
+async fn limit_steps<T>(client: &Client, sender_count: usize, steps: impl Future<Output = T>) -> T {
+    if sender_count <= MAX_LIMITED_PAYMENTS { client.limit_call(steps).await } else { Box::pin(steps).await }
+}
+
 fn read_csv_legs(path: &std::path::Path, from: Option<AccountId>, total: Option<u128>) -> Result<Vec<Leg>> {
     let rows = read_payments(path, from, total).with_context(|| format!("cannot use {}", path.display()))?;
     Ok(rows.iter().map(|row| Leg { from: row.from, to: row.to, amount: row.amount }).collect())
@@ -152,7 +167,8 @@ impl GroupArguments {
 async fn send_group(arguments: SendArguments) -> Result<ExitCode> {
     let (report, group) = (Report::prepare_output(&arguments.result)?, arguments.group.read_group()?);
     let client = mark_unknown(arguments.result.build_client())?;
-    let senders = group.legs.iter().map(|leg| leg.from).collect();
+    let senders = BTreeSet::from_iter(group.legs.iter().map(|leg| leg.from));
+    let sender_count = senders.len();
     let send_legs = async {
         let keys = SenderKeys::load_keys(&client, &arguments.key_paths, senders).await?;
         match run_until_interrupt(client.send_group(&group, &|from| keys.get_key(from))).await {
@@ -160,19 +176,36 @@ async fn send_group(arguments: SendArguments) -> Result<ExitCode> {
             Err(error) => Ok(vec![TransactionOutcome::from_error(error)]),
         }
     };
-    let outcomes = match send_legs.await {
-        Ok(outcomes) => outcomes,
-        // A group that already has a result needs no key.
-        Err(error) => mark_unknown(client.find_group(&group).await.ok().flatten().ok_or(error))?,
+    let decide_legs = async {
+        match send_legs.await {
+            // A group that already has a result needs no key.
+            Err(error) => client.find_group(&group).await.ok().flatten().ok_or(error),
+            result => result,
+        }
     };
+    let outcomes = mark_unknown(limit_steps(&client, sender_count, decide_legs).await)?;
     report_outcomes(&client, &report, arguments.result.json, &group.list_payments()?, &outcomes).await
 }
 
 async fn prepare_group(arguments: PrepareArguments) -> Result<()> {
     let group = arguments.group.read_group()?;
     let client = arguments.network.build_client(std::time::Duration::from_secs(arguments.timeout.into()))?;
-    let keys = fetch_public_keys(&client, group.legs.iter().map(|leg| leg.from).collect()).await?;
-    let bodies = client.prepare_group(&group, |from| keys[&from]).await?;
+    let (mut senders, mut keys) = (BTreeSet::from_iter(group.legs.iter().map(|leg| leg.from)), HashMap::new());
+    for (account, key) in arguments.public_keys {
+        ensure!(senders.remove(&account), "--public-key names account {account} twice, or that account sends no leg");
+        keys.insert(account, key);
+    }
+    let sender_count = senders.len();
+    let prepare_bodies = async {
+        keys.extend(fetch_public_keys(&client, senders).await.map_err(|error| {
+            match error.downcast_ref().is_some_and(ClientError::is_forbidden) {
+                true => error.context("give --public-key ACCOUNT=HEX for each sender of another member"),
+                false => error,
+            }
+        })?);
+        anyhow::Ok(client.prepare_group(&group, |from| keys[&from]).await?)
+    };
+    let bodies = limit_steps(&client, sender_count, prepare_bodies).await?;
     let legs = Vec::from_iter(bodies.into_iter().map(|body| Transaction { body, signature: Signature::ZERO }));
     write_legs(&arguments.output, client.get_chain_id(), &legs)?;
     print_legs(&legs)
@@ -223,7 +256,7 @@ async fn submit_group(arguments: SubmitArguments) -> Result<ExitCode> {
     report_outcomes(&client, &report, arguments.result.json, &payments, &outcomes).await
 }
 
-/// `--receipt` saves the first leg's proof.
+/// `--receipt` saves the proof of the first leg that the token may look up.
 async fn report_outcomes(
     client: &Client,
     report: &Report,
@@ -232,7 +265,13 @@ async fn report_outcomes(
     outcomes: &[TransactionOutcome],
 ) -> Result<ExitCode> {
     if outcomes[0] == TransactionOutcome::Expired {
-        report.write_expiry(client, &payments[0]).await?;
+        let mut index = 0;
+        if report.has_proof_file()
+            && let Ok(Ok(found)) = run_until_interrupt(client.find_outcomes(payments)).await
+        {
+            index = found.iter().position(Option::is_some).unwrap_or(0);
+        }
+        report.write_expiry(client, &payments[index]).await?;
     }
     let advice = select_advice(client, &payments[0], UNKNOWN_OUTCOME_ADVICE);
     let receipts: Vec<_> = outcomes.iter().map(|outcome| require_receipt(outcome, advice)).collect::<Result<_>>()?;
@@ -246,6 +285,9 @@ async fn report_outcomes(
         let status = if is_settled { "settled" } else { "were rejected" };
         print_line!("All {} legs {status}. The receipts are verified.", receipts.len());
     }
-    report.write_proof(client, receipts[0]).await;
+    // Only a leg of the token's member has its sender's balance.
+    report
+        .write_proof(client, receipts.iter().find(|receipt| receipt.from_balance.is_some()).unwrap_or(&receipts[0]))
+        .await;
     Ok(convert_to_exit_code(is_settled))
 }

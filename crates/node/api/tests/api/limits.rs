@@ -270,6 +270,22 @@ async fn stalled_senders_and_readers_are_disconnected() {
 
 #[cfg(target_os = "linux")]
 #[tokio::test]
+async fn test_bug_3120_stream_of_a_client_that_acknowledges_nothing_is_released() {
+    const BPF_RETURN: u16 = 0x06;
+    let node = TestNode::new();
+    let api = node.serve_with_limits(Limits { io_timeout_ms: 3000, ..Limits::default() }).await;
+    let mut socket = connect_socket(&api, "GET /v1/stream?cursor=1-0 HTTP/1.1\r\nhost: a\r\n\r\n").await;
+    socket.read_u8().await.unwrap();
+    wait_for_usage(&api, "max_streams", 1).await;
+    // The filter discards every incoming packet, like a host without power.
+    socket2::SockRef::from(&socket).attach_filter(&[socket2::SockFilter::new(BPF_RETURN, 0, 0, 0)]).unwrap();
+    node.finalize_block(&[], Vec::new()).await;
+    let is_released = async || api.get_metrics().await.is_ok_and(|text| text.contains("\"max_streams\"} 0"));
+    wait_until(is_released).await;
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
 async fn kernel_buffers_under_512_kib_for_a_stalled_reader() {
     let node = TestNode::new();
     let api = node.serve_api().await;

@@ -9,7 +9,7 @@ use qledger_schema::{
     BinaryHeader, Outcome, PaymentView, Refusal, StreamCursor, SubmissionResult, TransactionRequest,
     decode_own_receipts, decode_proofs, encode_own_receipts, encode_records,
 };
-use qledger_types::{AccountId, Action, Genesis, Member, OrderId, Rules};
+use qledger_types::{AccountId, Action, Genesis, Member, OrderId, Rules, TransactionBody, sign_bulk};
 
 use crate::fixture::{
     INITIAL_BALANCE, LONG_WAIT, TestNode, build_http_client, build_rules, compute_created_ms, derive_key,
@@ -121,6 +121,23 @@ async fn test_bug_1804_forged_foreign_order_is_searched_once_whether_or_not_it_e
     }
     node.submit_batch(&api, &[unsent, own, paid], std::time::Duration::ZERO).await;
     assert_eq!(*node.intake.lock(), [own]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn test_bug_3321_forbidden_bulk_shows_only_the_results_of_own_orders() {
+    let (node, api) = start_node().await;
+    let options = ConnectionOptions { token: Some(TOKEN.into()), ..ConnectionOptions::default() };
+    let api = RawClient::new(api.get_url(), &options).unwrap();
+    let rows =
+        [(OWN, 4, 2), (5, 6, 2), (OWN, 4, 3), (5, 6, 3)].map(|(from, to, amount)| node.sign_transfer(from, to, amount));
+    node.finalize_block(&rows[..2], Vec::new()).await;
+    // The foreign bodies have the member's key instead of their sender's.
+    let bodies = rows.map(|row| TransactionBody { key: rows[0].body.key, ..row.body });
+    let bulk = sign_bulk(&node.chain_id, &derive_key(OWN), &bodies).unwrap();
+    let outcomes = node.submit_batch(&api, &bulk, std::time::Duration::ZERO).await;
+    assert!(matches!(outcomes[0], Outcome::Executed { height: 3, .. }), "{outcomes:?}");
+    assert_eq!(outcomes[1..], [Outcome::Refused(Refusal::Forbidden); 3]);
+    assert!(node.intake.lock().is_empty());
 }
 
 #[tokio::test(flavor = "multi_thread")]
