@@ -6,7 +6,7 @@ A model tester found it in c2c08686.
 
 **Cause.** The node's write timeout runs only while a write blocks. Keepalives never fill the socket's buffer, so only the kernel's retransmission limit closed the connection.
 
-**Fix.** Each API socket has `TCP_USER_TIMEOUT` at `io_timeout_ms`, which covers HTTP/2 too. It starts with the next keepalive, so the share is free after at most 50 s by default.
+**Fix.** Each API socket has `TCP_USER_TIMEOUT` at `io_timeout_ms`, which covers HTTP/2 too. It starts with the next keepalive, so the share is free after about 50 s by default. The same run measured 52 s.
 
 **Cost.** A link that drops every packet for 30 s ends its streams, and the client resumes from its cursor. The option exists only on Linux.
 
