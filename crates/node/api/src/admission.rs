@@ -15,6 +15,7 @@ use qledger_types::{
 use tokio::time::Instant;
 
 use crate::context::Context;
+use crate::drain::Drain;
 use crate::error::{ApiError, ApiResult};
 use crate::fair_share::{Grant, RETRY_DELAY, RequestClass};
 use crate::lookup::{Lookup, SubmittedBody};
@@ -227,8 +228,10 @@ fn screen_transactions(
         refusal.inspect(|refusal| lookup.refuse_orders(unit, *refusal));
     }
     let (mut units, mut candidate_count) = (Vec::new(), 0);
+    let now = Instant::now();
+    let drain = Drain::from_node(&*context.node, ledger, now);
     let mut log = context.intake_log.lock();
-    log.advance_height(lookup.height);
+    log.advance_height(lookup.height, drain.queue_start, now);
     let capacity = log.refresh_capacity(context.node.get_replica_status());
     for unit in list_units(transactions) {
         if !unit.clone().any(|index| lookup.is_executable(index) && !log.contains_id(&lookup.bodies[index].id)) {

@@ -9,6 +9,7 @@ use qledger_types::{Block, Height, split_units};
 use tokio::time::Instant;
 
 use crate::context::Context;
+use crate::drain::Drain;
 use crate::fair_share::BlockSample;
 
 const LEDGER_POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -45,6 +46,8 @@ async fn follow_ledger(context: &Arc<Context>, ledger: Arc<Ledger>) {
 }
 
 fn record_block(context: &Context, ledger: &Ledger, height: Height) {
+    let start_time = Instant::now();
+    let drain = Drain::from_node(&*context.node, ledger, start_time);
     // Storage reports an unreadable block itself, and no answer depends on this one.
     if let Ok(Some(finalized)) = ledger.get_block(height) {
         context.unsampled_receipt_count.fetch_add(finalized.outputs.get_receipts().len() as u64, Ordering::Relaxed);
@@ -62,6 +65,7 @@ fn record_block(context: &Context, ledger: &Ledger, height: Height) {
             lane_count: membership.list_active().count(),
             receipt_count: finalized.outputs.get_receipts().len(),
             remote_count,
+            drain,
             delay_ms: now_ms - finalized.block.header.time_ms as f64,
             has_singles: has_single_transaction(ledger, &finalized.block),
         };
@@ -70,7 +74,7 @@ fn record_block(context: &Context, ledger: &Ledger, height: Height) {
         fair_share.finish_block(&sample, Instant::now());
         context.metrics.record_pacing_rate(fair_share.get_pacing_rate());
     }
-    context.intake_log.lock().advance_height(height);
+    context.intake_log.lock().advance_height(height, drain.queue_start, start_time);
 }
 
 /// Samples the last batch of each lane. A lane without large bulks is always recognized.

@@ -5,6 +5,8 @@ mod congestion;
 #[cfg(test)]
 mod network_tests;
 #[cfg(test)]
+mod queue_tests;
+#[cfg(test)]
 mod tests;
 mod window;
 
@@ -30,8 +32,12 @@ const BASE_TARGET_DELAY: Duration = Duration::from_millis(1250);
 const DISSEMINATION_DELAY: Duration = Duration::from_millis(250);
 /// D5: the part of the limits that does not depend on receipts. All nodes and their members share it.
 const GUARANTEED_COUNT: f64 = 16_384.0;
+/// D5: with an empty burst pool, that part is at most the refill of this time, or it alone would cause hedges.
+const MAX_GUARANTEED_DELAY: Duration = Duration::from_millis(500);
 /// D5: requests count as lost once blocks have omitted all of them for this many target delays.
 const LOSS_DELAY_FACTOR: u32 = 4;
+/// D6: a longer time between blocks counts as this.
+const MAX_BLOCK_GAP: Duration = Duration::from_secs(60);
 /// D3: how long after a light submission heavy flows are paced.
 const PROTECTION_DURATION: Duration = Duration::from_secs(60);
 /// The same, if the submission may be the heavy client's own.
@@ -126,10 +132,11 @@ impl Grant {
 #[derive(Default)]
 pub struct FairShare {
     members: HashMap<Arc<str>, MemberFlows>,
-    /// The sequence number of each request in a backlog, by its last transaction.
+    /// The sequence number of each request in a backlog that has no receipt, by its last transaction.
     sequences: HashMap<TransactionId, u64>,
     last_sequence: u64,
-    /// Of the latest request with a receipt. The lane keeps their order, so the earlier ones are executed or lost.
+    /// Of the latest request with a receipt. The earlier ones are executed or lost, unless a lane may still queue them:
+    /// that receipt can come from a copy in another lane.
     completed_sequence: u64,
     /// The time in which blocks have completed no request, without halts.
     omission_duration: Duration,
@@ -140,8 +147,8 @@ pub struct FairShare {
     remote_receipts: DecayingSum,
     block_interval: Duration,
     last_block_time: Option<Instant>,
-    /// The time between the last two blocks, up to two target delays.
-    last_block_gap: Duration,
+    /// The times between the last three blocks, the latest first.
+    block_gaps: [Duration; 2],
     last_single_time: Option<Instant>,
 }
 
@@ -158,9 +165,11 @@ impl FairShare {
         self.last_block_time.map_or(Duration::MAX, |time| now - time)
     }
 
-    /// D6. An overload's large blocks are slow too, and must not lift the limits.
+    /// D6. An overload's large blocks are slow too, and must not lift the limits. One long gap may have been a halt, so
+    /// it counts in full only if the previous one was as long.
     fn is_halted(&self, now: Instant) -> bool {
-        self.get_block_age(now) > 3 * self.get_target_delay().max(self.last_block_gap)
+        let (target_delay, [last_gap, previous_gap]) = (self.get_target_delay(), self.block_gaps);
+        self.get_block_age(now) > 3 * last_gap.min(previous_gap.max(2 * target_delay)).max(target_delay)
     }
 
     /// D8.
@@ -238,7 +247,7 @@ impl FairShare {
         }
     }
 
-    /// Keeps `transaction_count` transactions in the flow's backlog until `last_id` or a later admission has a receipt.
+    /// Keeps `transaction_count` transactions in the flow's backlog until `last_id` has a receipt, or is lost.
     pub fn record_admission(&mut self, grant: Grant, last_id: TransactionId, transaction_count: usize, now: Instant) {
         let (sequence, start_time) = (self.last_sequence + 1, if grant.is_paced() { now } else { grant.time });
         let Some(flow) = self.find_flow(&grant) else { return };
@@ -248,9 +257,8 @@ impl FairShare {
     }
 
     pub fn record_receipts(&mut self, receipts: &[Receipt]) {
-        if let Some(sequence) = receipts.iter().filter_map(|receipt| self.sequences.get(&receipt.id)).max() {
-            (self.completed_sequence, self.omission_duration) =
-                (self.completed_sequence.max(*sequence), Duration::ZERO);
+        if let Some(sequence) = receipts.iter().filter_map(|receipt| self.sequences.remove(&receipt.id)).max() {
+            (self.completed_sequence, self.omission_duration) = (self.completed_sequence.max(sequence), Duration::ZERO);
         }
     }
 
@@ -261,22 +269,25 @@ impl FairShare {
     /// D5. Returns the start of the oldest request that remains.
     fn update_backlogs(&mut self, block: &BlockSample, now: Instant) -> Option<Instant> {
         let (target_delay, block_gap) = (self.get_target_delay(), self.get_block_age(now));
+        let are_lost = self.omission_duration > LOSS_DELAY_FACTOR * target_delay;
+        let max_guaranteed_count =
+            block.drain.refill_rate.unwrap_or(f64::INFINITY) * MAX_GUARANTEED_DELAY.as_secs_f64();
         let update = BlockUpdate {
             late_time: now.checked_sub(BASE_LATE_DELAY + self.block_interval),
-            completed_sequence: self.completed_sequence,
+            completed_sequence: if are_lost { self.last_sequence } else { self.completed_sequence },
+            queue_start: block.drain.queue_start,
             omitted_time: self.last_block_time.and_then(|time| time.checked_sub(DISSEMINATION_DELAY)),
             receipt_count: block.receipt_count,
             block_gap,
             target_delay,
-            guaranteed_count: GUARANTEED_COUNT / (block.lane_count * self.members.len()).max(1) as f64,
+            guaranteed_count: GUARANTEED_COUNT.min(max_guaranteed_count)
+                / (block.lane_count * self.members.len()).max(1) as f64,
             follows_halt: self.is_halted(now),
         };
-        let are_lost = self.omission_duration > LOSS_DELAY_FACTOR * target_delay;
         for flow in self.members.values_mut().flat_map(|member| &mut member.flows) {
-            let remove_id = |id: &TransactionId| _ = self.sequences.remove(id);
-            match are_lost {
+            match are_lost && update.queue_start.is_none() {
                 true => flow.backlog = Backlog::default(),
-                false => flow.backlog.finish_block(&update, flow.unchecked.count_outstanding(), remove_id),
+                false => flow.backlog.finish_block(&update, flow.unchecked.count_outstanding(), &mut self.sequences),
             }
         }
         let has_late_flow = self.iterate_flows().any(|flow| flow.backlog.is_late());
@@ -298,7 +309,7 @@ impl FairShare {
             has_requests || is_recent(member.last_request_time, now, PROTECTION_DURATION)
         });
         let oldest_time = self.update_backlogs(block, now);
-        self.last_block_gap = self.get_block_age(now).min(2 * self.get_target_delay());
+        self.block_gaps = [self.get_block_age(now).min(MAX_BLOCK_GAP), self.block_gaps[0]];
         self.last_block_time = Some(now);
         self.remote_receipts.add_count(block.remote_count, now, RATE_PERIOD);
         // A payment file may mix bulks and single transactions, and must not yield to itself.

@@ -10,16 +10,19 @@ use foldhash::HashSet;
 use foldhash::quality::RandomState;
 use qledger_replica::ReplicaStatus;
 use qledger_types::{Height, Receipt, TransactionId};
+use tokio::time::Instant;
 
 /// The size of each of the two generations of unexecuted ids.
 const UNEXECUTED_GENERATION_SIZE: usize = 200_000;
-/// An id is remembered to the end of its period and through the next: 3 to 6 finalized blocks. After that its batch
-/// may have been lost, so a resend must get through.
+/// An id is remembered to the end of its period and through the next: 3 to 6 finalized blocks, or for as long as it
+/// may be queued in a lane. After that its batch may have been lost, so a resend must get through.
 const PERIOD_BLOCK_COUNT: u64 = 3;
 
 pub struct IntakeLog {
     max_id_count: usize,
     period: u64,
+    /// All of `previous_ids` were admitted before this time.
+    period_start: Option<Instant>,
     current_ids: HashSet<u64>,
     previous_ids: HashSet<u64>,
     /// Ids that left `previous_ids` without a receipt: the current generation, then the previous one.
@@ -34,12 +37,28 @@ pub struct IntakeLog {
 impl IntakeLog {
     pub fn new(max_id_count: usize) -> Self {
         let (current_ids, previous_ids, unexecuted_ids, hasher) = Default::default();
-        Self { max_id_count, period: 0, current_ids, previous_ids, unexecuted_ids, hasher, status: None, capacity: 0 }
+        Self {
+            max_id_count,
+            period: 0,
+            period_start: None,
+            current_ids,
+            previous_ids,
+            unexecuted_ids,
+            hasher,
+            status: None,
+            capacity: 0,
+        }
     }
 
-    pub fn advance_height(&mut self, height: Height) {
+    /// `queue_start` is that of [`crate::drain::Drain`].
+    pub fn advance_height(&mut self, height: Height, queue_start: Option<Instant>, now: Instant) {
         let period = height / PERIOD_BLOCK_COUNT;
         for _ in 0..period.saturating_sub(self.period).min(2) {
+            // A copy would lengthen the queue that delays its original.
+            if queue_start.is_some_and(|start| Some(start) <= self.period_start) {
+                return;
+            }
+            self.period_start = Some(now);
             let overdue_ids = std::mem::replace(&mut self.previous_ids, std::mem::take(&mut self.current_ids));
             overdue_ids.into_iter().for_each(|fingerprint| self.insert_unexecuted(fingerprint));
         }

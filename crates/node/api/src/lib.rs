@@ -11,6 +11,7 @@ mod config;
 mod connections;
 mod context;
 mod credentials;
+mod drain;
 mod error;
 mod extract;
 mod fair_share;

@@ -39,6 +39,9 @@ pub struct Limits {
     /// Per peer. Overflow drops the message.
     #[serde(skip)]
     pub bulk_queue_bytes: usize,
+    /// Of all peers together. A bulk queue holds at most what is free of it, but always has space for one message.
+    #[serde(skip)]
+    pub total_bulk_queue_bytes: usize,
     /// A further cap on each of the two queues to a peer that is not a validator.
     #[serde(skip)]
     pub observer_queue_bytes: usize,
@@ -60,6 +63,7 @@ impl Default for Limits {
             max_observer_requests: 8,
             control_queue_bytes: 16 << 20,
             bulk_queue_bytes: 64 << 20,
+            total_bulk_queue_bytes: 256 << 20,
             observer_queue_bytes: 16 << 20,
             silence_timeout_ms: 3000,
             stall_timeout_ms: 10_000,
@@ -78,6 +82,7 @@ impl Limits {
             ("max_observer_requests", self.max_observer_requests as u64, (0, MAX_SERVED_REQUESTS as u64)),
             ("control_queue_bytes", self.control_queue_bytes as u64, queue_range),
             ("bulk_queue_bytes", self.bulk_queue_bytes as u64, queue_range),
+            ("total_bulk_queue_bytes", self.total_bulk_queue_bytes as u64, queue_range),
             ("observer_queue_bytes", self.observer_queue_bytes as u64, queue_range),
             ("silence_timeout_ms", self.silence_timeout_ms, timeout_range),
             ("stall_timeout_ms", self.stall_timeout_ms, timeout_range),

@@ -59,6 +59,9 @@ pub struct PeerStatus {
     pub has_bulk_connection: bool,
     pub control_queued_bytes: usize,
     pub bulk_queued_bytes: usize,
+    /// The part of `bulk_queued_bytes` from [`crate::Network::send_reply`].
+    #[serde(skip)]
+    pub reply_queued_bytes: usize,
 }
 
 /// Counters since start. Byte counts are payload bytes, and include requests and responses.

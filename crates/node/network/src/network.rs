@@ -2,7 +2,7 @@
 
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU16, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU16, AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -14,6 +14,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::peers::PeerTable;
 use crate::permits::RequestPermits;
+use crate::queue::{MESSAGE_OVERHEAD_BYTES, Priority};
 use crate::request::RequestPool;
 use crate::resolver::Resolver;
 use crate::session::Session;
@@ -27,6 +28,8 @@ use crate::{accept, dial, monitor, request, socket};
 const LAG_MULTIPLIER: u64 = 8;
 const NORMAL_LAG_MS: u64 = 50;
 const MAX_LAG_ALLOWANCE_MS: u64 = 30_000;
+/// What a bulk queue may hold although slow peers have used up `total_bulk_queue_bytes`.
+const GUARANTEED_BULK_BYTES: usize = MAX_MESSAGE_BYTES + MESSAGE_OVERHEAD_BYTES;
 
 /// A cheap handle to the mesh. No method blocks, and only [`Network::send_request`] needs a runtime.
 #[derive(Clone)]
@@ -49,6 +52,8 @@ pub(crate) struct Shared {
     pub resolver: Resolver,
     /// The decaying maximum of the monitor's wakeup latency.
     pub lag_ms: AtomicU64,
+    /// The bytes in all sessions' bulk queues.
+    pub total_bulk_bytes: Arc<AtomicUsize>,
     pub counters: Counters,
     pub shutdown: CancellationToken,
 }
@@ -146,16 +151,29 @@ impl Shared {
         self.extend_timeout(self.config.limits.stall_timeout_ms)
     }
 
-    fn enqueue_message(&self, session: &Session, role: Role, channel: Channel, message: Bytes) -> bool {
+    fn enqueue_message(
+        &self,
+        session: &Session,
+        role: Role,
+        channel: Channel,
+        priority: Priority,
+        message: Bytes,
+    ) -> bool {
         let limits = &self.config.limits;
-        let mut limit_bytes = match channel {
-            Channel::Control => limits.control_queue_bytes,
-            Channel::Bulk => limits.bulk_queue_bytes,
+        let mut limit_bytes = match (channel, priority) {
+            (Channel::Control, _) => limits.control_queue_bytes,
+            (Channel::Bulk, Priority::Reply) => limits.bulk_queue_bytes,
+            // Slow peers stop growing while they leave as much as each holds, so the others keep space for a burst.
+            (Channel::Bulk, Priority::Normal) => {
+                let free_bytes =
+                    limits.total_bulk_queue_bytes.saturating_sub(self.total_bulk_bytes.load(Ordering::Relaxed));
+                free_bytes.max(GUARANTEED_BULK_BYTES).min(limits.bulk_queue_bytes)
+            }
         };
         if role != Role::Validator {
             limit_bytes = limit_bytes.min(limits.observer_queue_bytes);
         }
-        let is_queued = session.get_link(channel).queue.push_message(message, limit_bytes);
+        let is_queued = session.get_link(channel).queue.push_message(message, priority, limit_bytes);
         if !is_queued {
             increase_counter(&self.counters.dropped_messages, 1);
             if channel == Channel::Control {
@@ -201,6 +219,7 @@ impl Network {
             handshake_limiter: RateLimiter::new(accept::HANDSHAKES_PER_SECOND, accept::HANDSHAKE_BURST_COUNT),
             resolver: Resolver::default(),
             lag_ms: AtomicU64::new(0),
+            total_bulk_bytes: Arc::default(),
             counters: Counters::default(),
             shutdown,
             config,
@@ -254,13 +273,23 @@ impl Network {
     /// Queues `message`. Returns false if `peer` is not served or has no session, the queue is full or the message
     /// is too large.
     pub fn send_message(&self, peer: &PublicKey, channel: Channel, message: Bytes) -> bool {
+        self.send_with_priority(peer, channel, Priority::Normal, message)
+    }
+
+    /// Like [`Self::send_message`] on the bulk channel, but ahead of its queued messages, which cannot displace `message`
+    /// (N6). The caller bounds the memory, by waiting for [`PeerStatus::reply_queued_bytes`] to fall.
+    pub fn send_reply(&self, peer: &PublicKey, message: Bytes) -> bool {
+        self.send_with_priority(peer, Channel::Bulk, Priority::Reply, message)
+    }
+
+    fn send_with_priority(&self, peer: &PublicKey, channel: Channel, priority: Priority, message: Bytes) -> bool {
         let peers = self.0.peers.read();
         let role = peers.get_role(peer);
         role.is_served()
             && self.0.check_message_size(&message)
             && peers
                 .get_open_session(peer)
-                .is_some_and(|session| self.0.enqueue_message(session, role, channel, message))
+                .is_some_and(|session| self.0.enqueue_message(session, role, channel, priority, message))
     }
 
     /// Queues `message` for every connected validator, without copying it.
@@ -269,7 +298,7 @@ impl Network {
             let peers = self.0.peers.read();
             for session in peers.iterate_open_sessions().filter(|session| peers.validators.contains_key(&session.peer))
             {
-                self.0.enqueue_message(session, Role::Validator, channel, message.clone());
+                self.0.enqueue_message(session, Role::Validator, channel, Priority::Normal, message.clone());
             }
         }
     }
@@ -303,6 +332,7 @@ impl Network {
             has_bulk_connection: session.bulk.is_attached(),
             control_queued_bytes: session.control.queue.get_byte_count(),
             bulk_queued_bytes: session.bulk.queue.get_byte_count(),
+            reply_queued_bytes: session.bulk.queue.get_reply_byte_count(),
         };
         let mut statuses: Vec<_> = peers.iterate_open_sessions().map(describe_session).collect();
         statuses.sort_by_key(|status| status.key);

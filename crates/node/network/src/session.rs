@@ -110,7 +110,7 @@ pub(crate) fn start_session(
         is_served: peers.get_role(&peer).is_served(),
         revocation_time: OnceLock::new(),
         control: Link::default(),
-        bulk: Link::default(),
+        bulk: Link { queue: Queue::new(Arc::clone(&shared.total_bulk_bytes)), ..Link::default() },
         is_heartbeat_due: AtomicBool::new(false),
         announced_bulk_count: AtomicU64::new(0),
         timers: Mutex::default(),

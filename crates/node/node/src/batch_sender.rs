@@ -1,11 +1,13 @@
 //! Sends stored batches to the peers that asked for them, at the rate at which each connection drains.
+//!
+//! They overtake the new batches in the connection's queue, because the next block may depend on them.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use qledger_network::{Channel, Network};
+use qledger_network::Network;
 use qledger_replica::Event;
 use qledger_storage::Ledger;
 use qledger_types::{Hash, Message, PublicKey, encode};
@@ -17,13 +19,15 @@ use crate::node::Node;
 const MAX_QUEUED_BATCHES_PER_PEER: usize = 8192;
 const BATCHES_PER_LOAD: usize = 4;
 const MAX_CONCURRENT_LOADS: usize = 2;
-/// Leaves the rest of the connection's queue to this node's own lane.
+/// No batches are loaded while the connection's queue has more replies.
 const MAX_CONNECTION_QUEUE_BYTES: usize = 2 << 20;
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(5);
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
 
+#[derive(Default)]
 struct PeerQueue {
-    permits: Arc<Semaphore>,
+    /// The batches of the unfinished requests. A slow peer repeats them, and the copies would delay its later requests.
+    requested: parking_lot::Mutex<HashSet<Hash>>,
     /// Serves one peer's requests one at a time, in order.
     serial_lock: Mutex<()>,
 }
@@ -51,21 +55,21 @@ impl BatchSender {
 
     pub fn send_batches(&mut self, peer: PublicKey, mut hashes: Vec<Hash>) {
         self.queues.retain(|_, queue| Arc::strong_count(queue) > 1);
-        let queue = self.queues.entry(peer).or_insert_with(|| {
-            let permits = Arc::new(Semaphore::new(MAX_QUEUED_BATCHES_PER_PEER));
-            Arc::new(PeerQueue { permits, serial_lock: Mutex::default() })
-        });
-        hashes.truncate(queue.permits.available_permits());
+        let queue = self.queues.entry(peer).or_default();
+        let mut requested = queue.requested.lock();
+        hashes.retain(|hash| requested.len() < MAX_QUEUED_BATCHES_PER_PEER && requested.insert(*hash));
+        drop(requested);
         if hashes.is_empty() {
             return;
         }
-        let Ok(permit) = queue.permits.clone().try_acquire_many_owned(hashes.len() as u32) else { return };
         let (queue, loader) = (queue.clone(), self.loader.clone());
         self.runtime.spawn(async move {
-            let _guards = (permit, queue.serial_lock.lock().await);
+            let _guard = queue.serial_lock.lock().await;
             if let Err(error) = loader.stream_batches(peer, &hashes).await {
                 tracing::debug!(%peer, %error, "stopped sending requested batches");
             }
+            let mut requested = queue.requested.lock();
+            hashes.iter().for_each(|hash| _ = requested.remove(hash));
         });
     }
 }
@@ -79,7 +83,7 @@ impl Loader {
             tokio::task::spawn_blocking(move || {
                 for hash in &chunk {
                     if let Some(batch) = loader.ledger.load_batch(hash)? {
-                        loader.network.send_message(&peer, Channel::Bulk, encode(&Message::Batch(batch)).into());
+                        loader.network.send_reply(&peer, encode(&Message::Batch(batch)).into());
                     } else {
                         (loader.send_event)(Event::BatchesLost(vec![*hash]));
                     }
@@ -95,7 +99,7 @@ impl Loader {
         loop {
             match self.network.get_peers().iter().find(|status| status.key == peer) {
                 None => anyhow::bail!("the peer disconnected"),
-                Some(status) if status.bulk_queued_bytes <= MAX_CONNECTION_QUEUE_BYTES => return Ok(()),
+                Some(status) if status.reply_queued_bytes <= MAX_CONNECTION_QUEUE_BYTES => return Ok(()),
                 Some(_) => tokio::time::sleep(DRAIN_POLL_INTERVAL).await,
             }
         }

@@ -62,6 +62,8 @@ pub struct Lane {
     pub(crate) next_eviction_ms: u64,
     /// The last admitted ordinal and the count of finalized heights, when a block last included this lane.
     pub(crate) last_inclusion: (u64, u64),
+    /// The consecutive blocks that have included nothing of this lane, although it held its next batch.
+    pub(crate) omission_count: u64,
     /// Charged for every admitted transaction (C32).
     pub(crate) bucket: TokenBucket,
 }
@@ -82,6 +84,7 @@ impl Lane {
             evicted: BTreeMap::new(),
             lost_parents: BTreeMap::new(),
             next_eviction_ms: 0,
+            omission_count: 0,
             last_inclusion: (0, 0),
             bucket: TokenBucket::default(),
         }

@@ -17,6 +17,8 @@ const MAX_OWNER_BATCHES: u64 = MAX_LANE_BATCHES as u64 / 2;
 
 /// See [`Lanes::is_congested`].
 const FORWARD_BACKLOG_BLOCKS: u64 = 2;
+/// More blocks without a waiting lane mean that it is blocked, not queued. See [`Lanes::find_queue_start_ms`].
+const MAX_OMISSION_COUNT: u64 = 8;
 /// An eviction walks the whole lane, outside any work budget.
 const EVICTION_INTERVAL_MS: u64 = 1000;
 /// Before a restart, the node may have prevoted stored batches at up to this many heights above its durable tip.
@@ -224,6 +226,14 @@ impl Lanes {
 
     pub fn may_fill_block(&self) -> bool {
         self.backlog_count > self.get_cut_limit().min(crate::TARGET_BLOCK_TRANSACTIONS)
+    }
+
+    /// When the next batch of `lane` arrived, unless blocks have stopped including that lane.
+    pub fn find_queue_start_ms(&self, lane: ValidatorId) -> Option<u64> {
+        // Lanes take turns if a block has fewer full batches than there are lanes.
+        let turn_count = self.get_active_count() / (crate::MIN_TIMELY_LIMIT / MAX_BATCH_TRANSACTIONS as u64);
+        let lane = self.get_lane(lane)?;
+        lane.get_next_arrival_ms().filter(|_| lane.omission_count <= MAX_OMISSION_COUNT.saturating_add(turn_count))
     }
 
     /// The held transactions up to `lane_tips`.
@@ -487,9 +497,12 @@ impl Lanes {
         let stale_ordinal = floor.and_then(|floor| self.take_stale_ordinal(floor));
         let mut orphans_by_lane = Vec::new();
         for ((id, lane), tip) in (0..).zip(&mut self.lanes).zip(&registry.progress.lane_tips) {
-            if lane.get_finalized() != *tip {
+            let is_included = lane.get_finalized() != *tip;
+            if is_included {
                 lane.last_inclusion = (self.last_ordinal, self.finalized_count);
             }
+            let is_omitted = !is_included && lane.get_next_arrival_ms().is_some();
+            lane.omission_count = if is_omitted { lane.omission_count.saturating_add(1) } else { 0 };
             let mut orphans = lane.finalize_tip(*tip);
             if let Some(ordinal) = stale_ordinal {
                 orphans.certain.extend(lane.take_evicted_through(ordinal));

@@ -46,6 +46,11 @@ impl PendingForwards {
         self.sent.values().flatten().map(|forward| &forward.transactions)
     }
 
+    /// The lanes whose held batches contain a forward.
+    pub fn list_sealed_lanes(&self) -> impl Iterator<Item = ValidatorId> {
+        self.sealed.keys().copied()
+    }
+
     /// The earliest deadline of any lane's oldest unsealed forward, with that lane.
     pub fn find_next_deadline(&self) -> Option<(u64, ValidatorId)> {
         self.sent.iter().filter_map(|(lane, forwards)| Some((forwards.front()?.deadline_ms, *lane))).min()

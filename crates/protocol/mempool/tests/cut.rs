@@ -76,6 +76,24 @@ fn full_batches_do_not_starve_a_lane_of_small_ones() {
 }
 
 #[test]
+fn test_bug_3023_lanes_of_small_batches_keep_their_load_in_a_block_of_one_refill() {
+    let (registry, lanes) = build_mixed_lanes(0, [500, 100, 100, 100], [4096, 50, 50, 50]);
+    let cut = build_limited_cut(&registry, &lanes, &[], CutLimits { timely_limit: 32_768, ..NO_LIMITS });
+    assert_eq!(cut, (vec![4, 100, 100, 100], true));
+}
+
+#[test]
+fn test_bug_3020_lane_counts_as_queued_only_while_blocks_include_it() {
+    let (mut registry, mut lanes) = build_lanes(0, [20, 20, 0, 0]);
+    for sequence in 1..=19 {
+        registry.progress.lane_tips[0] = lanes.get_lane(0).unwrap().get_preferred(sequence).unwrap();
+        lanes.finalize_tips(&registry, None);
+        let are_queued = [0, 1, 2].map(|lane| lanes.find_queue_start_ms(lane).is_some());
+        assert_eq!(are_queued, [true, sequence <= 8, false], "after {sequence} blocks");
+    }
+}
+
+#[test]
 fn cut_holds_750_ms_at_the_previous_rate_and_at_least_16_full_batches() {
     let (registry, lanes) = build_lanes(0, [500, 0, 0, 0]);
     for (transaction_count, duration_ms, expected) in [(230_000, 2000, 21), (100, 1000, 16), (65_536, 60, 128)] {

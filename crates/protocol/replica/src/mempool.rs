@@ -128,6 +128,12 @@ impl Mempool {
         self.lanes.get_backlog_count().saturating_sub(resubmitted_count).saturating_add(self.isolation.count_held())
     }
 
+    /// When the oldest batch arrived that this node's intake waits in or behind.
+    pub fn find_queue_start_ms(&self, context: &Context) -> Option<u64> {
+        let lanes = context.validator.into_iter().chain(self.forwarder.pending.list_sealed_lanes());
+        lanes.filter_map(|lane| self.lanes.find_queue_start_ms(lane)).min()
+    }
+
     pub fn list_required_tips(&self) -> impl Iterator<Item = LaneCut> {
         self.fetches.list_required_tips()
     }

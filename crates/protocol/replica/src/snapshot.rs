@@ -75,6 +75,7 @@ pub(crate) fn build_status(replica: &Replica, now: Now) -> ReplicaStatus {
         backlog_count: mempool.get_backlog_count(),
         is_unserved: mempool.is_unserved(context, now.monotonic_ms),
         intake_capacity: mempool.compute_intake_capacity(context),
+        queue_age_ms: mempool.find_queue_start_ms(context).map(|start_ms| now.monotonic_ms.saturating_sub(start_ms)),
         disputed_block: disputed.and_then(|support| execution.get_request(&support.block_hash).cloned()),
         current_votes,
         previous_votes: consensus.summarize_previous_votes(),

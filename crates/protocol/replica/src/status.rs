@@ -97,6 +97,9 @@ pub struct ReplicaStatus {
     pub backlog_count: u64,
     /// How many more transactions this node's lane accepts. Refuse submissions beyond it.
     pub intake_capacity: u64,
+    /// The age of the oldest batch that this node's intake waits in or behind, in a lane that blocks still include.
+    /// Whatever the node admitted earlier is executed, skipped or lost.
+    pub queue_age_ms: Option<u64>,
     /// No other validator has served this one for a while, so it refuses submissions (C27).
     pub is_unserved: bool,
     /// The height being decided.

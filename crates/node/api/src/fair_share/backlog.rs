@@ -4,6 +4,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use foldhash::HashMap;
 use qledger_types::TransactionId;
 use tokio::time::Instant;
 
@@ -26,8 +27,9 @@ pub struct AdmittedRequest {
 pub struct BlockUpdate {
     /// Requests that started earlier are late.
     pub late_time: Option<Instant>,
-    /// The requests up to it are executed, or lost.
+    /// The requests up to it are executed, or lost, unless they started after `queue_start`.
     pub completed_sequence: u64,
+    pub queue_start: Option<Instant>,
     /// Requests that started earlier had time to enter this block.
     pub omitted_time: Option<Instant>,
     pub receipt_count: usize,
@@ -66,20 +68,27 @@ impl Backlog {
         self.requests.push_back(request);
     }
 
-    /// Removes the completed requests, passes their `last_id` to `remove_id`, and sets the limit until the next block.
+    /// Removes the completed requests, and sets the limit until the next block. `open_ids` are the `last_id`s without a receipt.
     pub fn finish_block(
         &mut self,
         update: &BlockUpdate,
         unchecked_count: usize,
-        mut remove_id: impl FnMut(&TransactionId),
+        open_ids: &mut HashMap<TransactionId, u64>,
     ) {
         let is_late = self.get_oldest_time().is_some_and(|time| Some(time) < update.late_time);
         let (outstanding_count, mut receipt_count) = ((self.transaction_count + unchecked_count) as f64, 0.0);
+        let mut queued = Vec::new();
         while let Some(request) = self.requests.pop_front_if(|request| request.sequence <= update.completed_sequence) {
+            let may_be_queued = update.queue_start.is_some_and(|start| request.start_time >= start);
+            if may_be_queued && open_ids.contains_key(&request.last_id) {
+                queued.push(request);
+                continue;
+            }
             self.transaction_count -= request.transaction_count;
             receipt_count += request.transaction_count as f64;
-            remove_id(&request.last_id);
+            open_ids.remove(&request.last_id);
         }
+        queued.into_iter().rev().for_each(|request| self.requests.push_front(request));
         let decay_exponent = update.block_gap.div_duration_f64(update.target_delay);
         self.recent_receipt_count = self.recent_receipt_count * (-decay_exponent).exp() + receipt_count;
         // One request may exceed the limit, and must not raise it.

@@ -6,6 +6,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 use super::ORDINARY_RATE;
+use crate::drain::Drain;
 
 /// The tolerated growth of the block delay, as a part of the usual latency.
 const TOLERANCE: f64 = 0.07;
@@ -48,6 +49,7 @@ pub struct BlockSample {
     pub delay_ms: f64,
     /// Whether it is known to hold a transaction outside any bulk or group.
     pub has_singles: bool,
+    pub drain: Drain,
 }
 
 pub struct Congestion {

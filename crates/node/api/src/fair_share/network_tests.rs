@@ -84,6 +84,7 @@ impl Model {
                     remote_count: 0,
                     delay_ms,
                     has_singles: true,
+                    drain: Default::default(),
                 };
                 nodes.iter_mut().for_each(|node| node.finish_block(&sample, now));
             }
@@ -205,6 +206,7 @@ fn lost_requests_limit_their_flow_only_until_they_are_forgotten() {
         remote_count: 0,
         delay_ms: 0.0,
         has_singles: false,
+        drain: Default::default(),
     };
     let mut grant = fair_share.request_grant(&name, RequestClass::Small, 5000, start).unwrap();
     fair_share.record_checks(&mut grant, 0, start);

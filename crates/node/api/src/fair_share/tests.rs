@@ -60,7 +60,15 @@ fn run_with_block_limit(clients: &[Client], pause_ms: Range<usize>, block_limit:
             let (block_interval, delay_ms) =
                 (Duration::from_millis(BLOCK_INTERVAL_MS as u64), (now_ms - proposal_ms) as f64);
             fair_share.finish_block(
-                &BlockSample { block_interval, lane_count: 4, receipt_count, remote_count, delay_ms, has_singles },
+                &BlockSample {
+                    block_interval,
+                    lane_count: 4,
+                    receipt_count,
+                    remote_count,
+                    delay_ms,
+                    has_singles,
+                    drain: Default::default(),
+                },
                 now,
             );
         }

@@ -267,6 +267,7 @@ impl TestNode {
             program_versions: Default::default(),
             backlog_count: 0,
             intake_capacity: 100_000_000,
+            queue_age_ms: None,
             is_unserved: false,
             current_votes: VoteSummary { height: 1, results: Vec::new(), missing_validators: Vec::new() },
             previous_votes: None,

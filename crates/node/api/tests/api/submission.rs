@@ -86,6 +86,22 @@ async fn pending_resend_enters_the_lane_again_only_after_several_blocks() {
 }
 
 #[tokio::test]
+async fn test_bug_3020_resend_stays_out_of_the_lane_while_its_original_is_queued() {
+    let node = TestNode::new();
+    let api = node.serve_api().await;
+    let transfer = node.sign_transfer(1, 2, 5);
+    // The lane's oldest batch precedes the submission until the last step.
+    for (queue_age_ms, block_count, expected_count) in
+        [(Some(600_000), 0, 1), (Some(600_000), 6, 1), (Some(600_000), 30, 1), (None, 6, 2)]
+    {
+        node.update_status(|status| status.queue_age_ms = queue_age_ms);
+        node.finalize_empty_blocks(block_count).await;
+        assert_eq!(node.submit_batch(&api, &[transfer], NO_WAIT).await, [Outcome::Pending]);
+        assert_eq!(node.intake.lock().len(), expected_count);
+    }
+}
+
+#[tokio::test]
 async fn forged_copy_does_not_block_the_signed_one() {
     let node = TestNode::new();
     let api = node.serve_api().await;

@@ -29,6 +29,45 @@ async fn a_full_bulk_queue_drops_messages_and_does_not_delay_control_messages() 
     assert_eq!(sender.get_events(&receiver), [Connected]);
 }
 
+/// The runtime has one thread, so no queue drains before the next `await`.
+fn fill_bulk_queue(sender: &Node, receiver: &Node) -> usize {
+    let message = build_payload(64 << 10);
+    std::iter::repeat_with(|| sender.network.send_message(&receiver.key, Bulk, message.clone()))
+        .take_while(|is_queued| *is_queued)
+        .count()
+}
+
+#[tokio::test]
+async fn test_bug_3022_reply_overtakes_a_full_bulk_queue() {
+    let sender = Node::spawn_with_limits(0, Limits { bulk_queue_bytes: 4 << 20, ..Limits::default() });
+    let receiver = Node::spawn(build_config(1));
+    sender.connect_to(&receiver).await;
+    let (queued_count, reply) = (fill_bulk_queue(&sender, &receiver), build_payload(1 << 20));
+    assert_eq!(sender.network.get_peers()[0].reply_queued_bytes, 0);
+    assert!(sender.network.send_reply(&receiver.key, reply.clone()));
+    wait_until("all messages", || receiver.get_messages(&sender, Bulk).len() == queued_count + 1).await;
+    assert!(receiver.get_messages(&sender, Bulk)[0] == reply);
+}
+
+#[tokio::test]
+async fn test_bug_3024_bulk_queues_share_one_limit() {
+    const TOTAL_BYTES: usize = 16 << 20;
+    let limits = Limits { bulk_queue_bytes: 8 << 20, total_bulk_queue_bytes: TOTAL_BYTES, ..Limits::default() };
+    let sender = Node::spawn_with_limits(0, limits);
+    let receivers = Vec::from_iter((1..=5).map(|index| Node::spawn(build_config(index))));
+    sender.network.set_validators(receivers.iter().map(Node::get_entry));
+    for receiver in &receivers {
+        wait_for_session(&sender, receiver).await;
+    }
+    // The second pass shows that sent messages no longer count.
+    for _ in 0..2 {
+        let queued_counts = Vec::from_iter(receivers.iter().map(|receiver| fill_bulk_queue(&sender, receiver)));
+        // 8 MiB, half of the remaining 8 MiB, and then the 2 MiB that each peer is guaranteed.
+        assert_eq!(queued_counts, [127, 64, 32, 31, 31]);
+        wait_until("empty queues", || sender.network.get_peers().iter().all(|peer| peer.bulk_queued_bytes == 0)).await;
+    }
+}
+
 #[tokio::test]
 async fn a_full_control_queue_resets_the_session() {
     let (sender, receiver) = (Node::spawn(build_config(0)), Node::spawn(build_config(1)));

@@ -119,6 +119,18 @@ fn intake_is_forwarded_at_once_to_a_lane_in_the_own_region() {
 }
 
 #[test]
+fn test_bug_3020_status_has_the_age_of_the_lane_that_holds_a_forward() {
+    let mut fixture = boot_entry_node(VALIDATOR_COUNT);
+    let lane = submit_and_forward(&mut fixture);
+    assert_eq!(fixture.get_status().queue_age_ms, None);
+    let tip = deliver_sealed_forward(&mut fixture, lane);
+    fixture.advance_time(700);
+    assert_eq!(fixture.get_status().queue_age_ms, Some(700));
+    finalize_blocks(&mut fixture, vec![LaneCut { lane, tip }]);
+    assert_eq!(fixture.get_status().queue_age_ms, None);
+}
+
+#[test]
 fn block_with_missing_batches_asks_one_validator_of_each_region() {
     let mut fixture = boot_entry_node(VALIDATOR_COUNT);
     let cut = vec![LaneCut { lane: 1, tip: LaneTip { sequence: 50, hash: Hash([1; 32]) } }];
