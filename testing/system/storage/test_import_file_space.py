@@ -20,7 +20,7 @@ def test_deleted_import_file_takes_no_space() -> None:
         directory = cluster.get_data_directory(0) / "checkpoints"
         directory.mkdir(parents=True)
         subprocess.run(["mount", "-t", "tmpfs", "-o", "size=16m,mode=700", "tmpfs", directory], check=True)
-        cluster.resources.callback(subprocess.run, ["umount", "--lazy", directory])
+        cluster.resources.callback(lambda: subprocess.call(["umount", "--lazy", directory]))
         cluster.configure_nodes({"storage.checkpoint_interval": 100_000})
         cluster.start_network()
         wait_for_value(lambda: not list(directory.glob("import-*")))

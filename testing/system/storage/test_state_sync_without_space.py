@@ -24,7 +24,7 @@ def test_node_without_space_for_a_download_fetches_blocks() -> None:
         cluster.stop_processes(LAGGING_INDEX)
         directory = cluster.get_data_directory(LAGGING_INDEX) / "download"
         subprocess.run(["mount", "-t", "tmpfs", "-o", "size=64k", "tmpfs", directory], check=True)
-        cluster.resources.callback(subprocess.run, ["umount", "--lazy", directory])
+        cluster.resources.callback(lambda: subprocess.call(["umount", "--lazy", directory]))
         height = cluster.get_height(0) + OUTAGE_HEIGHT_COUNT
         cluster.wait_for_height(height, 0)
         cluster.start_nodes(LAGGING_INDEX)

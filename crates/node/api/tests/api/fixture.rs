@@ -273,6 +273,7 @@ impl TestNode {
             backlog_count: 0,
             intake_capacity: 100_000_000,
             spare_error: None,
+            queue_age_ms: None,
             is_unserved: false,
             current_votes: VoteSummary { height: 1, results: Vec::new(), missing_validators: Vec::new() },
             previous_votes: None,
