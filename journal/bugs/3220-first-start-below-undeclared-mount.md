@@ -10,4 +10,6 @@ After the mount, pruned blocks get 503. The node then reports another store and 
 **Tried.** The check of `/etc/fstab` covers declared mounts. The only other source is the operator, through a marker that every new store would need.
 A `directory` inside the mount is such a marker already, and the node never creates it. To require one of every store would stop the configurations that work today.
 
+Refusing a store on the file system of `data_dir` was considered too, and not built. It would stop every such store that works today, and miss a mount point on the root file system beside a separate data disk.
+
 **Test.** `test_first_start_below_a_mount_that_fstab_does_not_list`, an expected failure.

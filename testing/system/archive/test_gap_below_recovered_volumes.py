@@ -5,14 +5,13 @@ import pytest
 from cluster import Cluster
 from cluster_operations import add_observer, build_archive_settings
 from cluster_restore import erase_disks, pay_and_get_height, wait_for_upload
-from polling import poll_until, wait_for_value
-from regression import check_regression, mark_known_bug
+from polling import wait_for_value
 
 NODE, HOLDER, PRUNING_NODES = 3, 4, (0, 1, 2)
 
 
-@pytest.mark.extended("waits 90 s for the gap")
-@mark_known_bug(3382)
+@pytest.mark.extended("waits three times for pruning")
+@pytest.mark.bug(3382)
 def test_gap_is_filled_when_its_holder_returns() -> None:
     with Cluster(interval_ms=50, account_count=16) as cluster:
         store = cluster.directory / "store"
@@ -41,9 +40,5 @@ def test_gap_is_filled_when_its_holder_returns() -> None:
             return cluster.send_request(index, f"/v1/blocks/{height}/transactions?min_height=1").status == 200
 
         wait_for_value(lambda: has_block(HOLDER, height) and has_block(NODE, holder_height + 32))
-        is_filled = poll_until(lambda: has_block(NODE, height), 90)
-        lines = [line for line in cluster.read_log(NODE).splitlines() if "no peer supplies" in line]
-        print(f"{height=}, {holder_height=}, released={cluster.get_metric(NODE, 'archive_released_height')}")
-        print(*lines[-2:], sep="\n")
-        with check_regression():
-            assert is_filled, f"node {NODE} lacks block {height}, which its connected peer {HOLDER} has"
+        wait_for_value(lambda: has_block(NODE, height))
+        cluster.wait_for_pruning(holder_height + 64, NODE)

@@ -5,11 +5,9 @@ import pytest
 from cluster import Cluster
 from cluster_operations import build_fork
 from cluster_restart import get_head, keep_branch
-from regression import check_regression, mark_known_bug
 
 
 @pytest.mark.bug(3347)
-@mark_known_bug(3347)
 def test_audit_passes_the_discarded_blocks() -> None:
     with Cluster(interval_ms=50, account_count=16) as cluster:
         cluster.start_network()
@@ -21,5 +19,4 @@ def test_audit_passes_the_discarded_blocks() -> None:
         keep_branch(cluster, 0)
         options = f"--wait=0 --trusted-header={head} --from-height={int(head.split(':')[0]) - 3}"
         result = cluster.try_command(f"audit nodes/3/data/discarded/1 {options}", nodes=(), machine="auditor")
-        with check_regression():
-            assert result.returncode == 0, result.stderr
+        assert result.returncode == 0, result.stderr

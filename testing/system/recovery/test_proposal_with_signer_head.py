@@ -6,11 +6,9 @@ from cluster import Cluster
 from cluster_operations import configure_remote_signer
 from cluster_restart import propose_manifest, restore_backups, take_backups
 from polling import SETUP_TIMEOUT_S, wait_for_value
-from regression import check_regression, mark_known_bug
 
 
 @pytest.mark.bug(3340)
-@mark_known_bug(3340)
 def test_proposal_omits_the_receipts_below_its_base() -> None:
     with Cluster(interval_ms=100, account_count=16) as cluster:
         # Every quorum needs validator 0, so its signer sees the blocks above the backups.
@@ -28,5 +26,4 @@ def test_proposal_omits_the_receipts_below_its_base() -> None:
         wait_for_value(lambda: cluster.get_json(0, "/v1/restart").get("signer_head"))
         path = propose_manifest(cluster, discards_heads=True)
         payments = path.with_name(f"{path.name}.payments.jsonl").read_text()
-        with check_regression():
-            assert not payments
+        assert not payments

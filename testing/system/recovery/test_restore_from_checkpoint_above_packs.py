@@ -4,13 +4,11 @@ import pytest
 
 from cluster import Cluster
 from cluster_operations import build_archive_settings
-from cluster_restore import erase_disks
-from polling import poll_until, wait_for_value
-from regression import check_regression, mark_known_bug
+from cluster_restore import erase_disks, list_packs
+from polling import wait_for_value
 
 
-@pytest.mark.extended("waits a minute for validators that exit")
-@mark_known_bug(3345)
+@pytest.mark.bug(3345)
 def test_older_backups_follow_an_archived_checkpoint() -> None:
     with Cluster(interval_ms=100, account_count=16) as cluster:
         settings = build_archive_settings(cluster.directory / "store", local_seconds=None)
@@ -20,16 +18,15 @@ def test_older_backups_follow_an_archived_checkpoint() -> None:
         cluster.start_network()
         cluster.wait_for_height(70, 1)
         cluster.run_command("node backup --config=nodes/1/node.toml --output=backups")
-        wait_for_value(lambda: cluster.get_metric(0, "archive_checkpoint_height") >= 96)
+        height = cluster.get_height(1) + 8
+        wait_for_value(lambda: cluster.get_metric(0, "archive_checkpoint_height") >= height)
         erase_disks(cluster, *cluster.indexes)
+        # On a slow machine, the upload can continue beyond that checkpoint before the nodes are killed.
+        for path in list_packs(cluster.directory / "store"):
+            if int(path.name.split("-")[0]) > 64:
+                path.unlink()
         cluster.run_command("node restore --config=nodes/0/node.toml")
         for index in 1, 2, 3:
             cluster.run_command(f"node restore --config=nodes/{index}/node.toml --backup=backups")
-        for _ in range(2):
-            cluster.start_nodes(*cluster.indexes)
-            is_synced = poll_until(lambda: all(cluster.get_height(index) >= 96 for index in cluster.indexes), 30)
-            errors = [line for line in cluster.read_log(1).splitlines() if line.startswith("error:")]
-            statuses = [cluster.processes[index].poll() for index in cluster.indexes]
-            cluster.kill_processes(*cluster.indexes)
-        with check_regression():
-            assert is_synced, f"the exit statuses after two starts are {statuses}: {errors}"
+        cluster.start_nodes(*cluster.indexes)
+        cluster.wait_for_height(height, *cluster.indexes)

@@ -4,7 +4,7 @@ import pytest
 
 from cluster import Cluster
 from cluster_operations import build_archive_settings
-from cluster_restart import apply_manifest, approve_manifest, propose_manifest
+from cluster_restart import apply_manifest, approve_manifest, get_head, propose_manifest
 from cluster_restore import erase_disks, pay_and_get_height, wait_for_upload
 from polling import wait_for_value
 
@@ -35,3 +35,11 @@ def test_restore_reports_store_blocks_above_an_unused_manifest() -> None:
 
         result = cluster.try_command("node restore --config=nodes/3/node.toml --backup=backups")
         assert result.returncode == 1 and "above every head of that manifest" in result.stderr, result
+
+        # The operator starts the node anyway. Its replay skips the store's blocks above the manifest's base.
+        log_length = len(cluster.read_log(3))
+        cluster.start_nodes(3)
+        wait_for_value(lambda: "the archive store has no later block" in cluster.read_log(3)[log_length:])
+        assert int(get_head(cluster, 3).split(":")[0]) < payment_height
+        result = cluster.try_command("restart propose --output=second.json", nodes=[3])
+        assert result.returncode == 1 and "NOT COLLECTED: the archive store" in result.stdout, result

@@ -1,13 +1,14 @@
 """A cut-off needs only the blocks above its height, so an unreadable block below it must not fail the request."""
 
+import pytest
+
 from cluster import Cluster
 from cluster_clients import create_genesis_sender, settle_transactions
-from polling import poll_until
+from polling import wait_for_value
 from process_faults import build_bad_sector_environment
-from regression import check_regression, mark_known_bug
 
 
-@mark_known_bug(3371)
+@pytest.mark.bug(3371)
 def test_past_balance_above_an_unreadable_block_is_served() -> None:
     with Cluster(interval_ms=50, account_count=16) as cluster:
         cluster.configure_nodes({"storage.checkpoint_interval": 2})
@@ -24,5 +25,4 @@ def test_past_balance_above_an_unreadable_block_is_served() -> None:
         cluster.start_nodes(3, environment=environment)
         cluster.wait_until_voting(3)
 
-        with check_regression():
-            assert poll_until(lambda: cluster.get_json(3, path) == expected, 10), cluster.send_request(3, path)
+        wait_for_value(lambda: cluster.get_json(3, path) == expected)

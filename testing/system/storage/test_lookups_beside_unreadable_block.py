@@ -1,14 +1,15 @@
 """An unreadable block that no index run covers must not stop the lookups of other accounts."""
 
+import pytest
+
 from cluster import Cluster
 from cluster_clients import create_genesis_sender, settle_transactions
-from polling import poll_until, wait_for_value
+from polling import wait_for_value
 from process_faults import build_bad_sector_environment, flip_bit
 from qledger import Transfer
-from regression import check_regression, mark_known_bug
 
 
-@mark_known_bug(3370)
+@pytest.mark.bug(3370)
 def test_lookups_continue_with_an_unindexed_unreadable_block() -> None:
     with Cluster(interval_ms=50, account_count=16) as cluster:
         cluster.configure_nodes({"storage.checkpoint_interval": 2, "storage.scrub_interval_ms": 500})
@@ -35,5 +36,7 @@ def test_lookups_continue_with_an_unindexed_unreadable_block() -> None:
         def list_statuses() -> list[int]:
             return [cluster.send_request(3, path).status for path in paths]
 
-        with check_regression():
-            assert poll_until(lambda: list_statuses() == [200] * len(paths), 10), list_statuses()
+        wait_for_value(lambda: list_statuses() == [200] * len(paths))
+        # The search cannot exclude a payment in the unreadable block.
+        assert cluster.send_request(3, f"/v1/accounts/5/payments/{'ab' * 16}").status == 503
+        assert cluster.send_request(3, "/v1/accounts/5/statement?limit=1000").status == 503

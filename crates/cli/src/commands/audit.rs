@@ -4,6 +4,7 @@ mod branch;
 mod checks;
 mod progress;
 pub(super) mod source;
+mod stored_blocks;
 
 use std::path::PathBuf;
 use std::process::ExitCode;

@@ -50,6 +50,10 @@ pub trait NodeHandle: Send + Sync + 'static {
     fn get_sync_progress(&self) -> Option<SyncProgress>;
     /// `None` until it exists. May become `None` or another Ledger (state sync).
     fn get_ledger(&self) -> Option<Arc<Ledger>>;
+    /// Also returns a ledger that waits for the base of a restart manifest, and that must answer no member's read.
+    fn get_stored_ledger(&self) -> Option<Arc<Ledger>> {
+        self.get_ledger()
+    }
     /// Resolves to a height above which no block was final anywhere at the time of the call, or to the reason why the
     /// node cannot confirm one. That height is finalized here, but may not be durable yet.
     fn confirm_read_height(&self) -> BoxFuture<Result<Height, String>>;

@@ -96,6 +96,10 @@ impl NodeHandle for Node {
         self.archive.as_ref().map_or_else(|| Node::get_ledger(self), |archive| archive.view.read().clone())
     }
 
+    fn get_stored_ledger(&self) -> Option<Arc<Ledger>> {
+        NodeHandle::get_ledger(self).or_else(|| self.waiting_ledger.lock().upgrade())
+    }
+
     fn confirm_read_height(&self) -> BoxFuture<Result<Height, String>> {
         Box::pin(self.waiting_reads.add_read(&self.inbox))
     }

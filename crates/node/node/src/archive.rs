@@ -24,6 +24,8 @@ pub struct NodeArchive {
     pub state: Mutex<StoreState>,
     /// From [`ArchiveReplay::find_last_incarnation`], as of the inspection that `state` reports.
     pub last_incarnation: Mutex<Incarnation>,
+    /// From [`ArchiveReplay::find_last_height`], likewise.
+    pub last_height: Mutex<Height>,
 }
 
 impl NodeArchive {
@@ -37,6 +39,7 @@ impl NodeArchive {
             view: RwLock::default(),
             state: Mutex::default(),
             last_incarnation: Mutex::default(),
+            last_height: Mutex::default(),
         }))
     }
 

@@ -222,6 +222,10 @@ impl ArchiveReplay {
         loop {
             let tip =
                 ledger.as_ref().map_or_else(|| self.genesis.build_tip().into(), |open| open.get_head().tip.clone());
+            if let Some(open) = &ledger {
+                let copies = self.source.list_ancestor_roots(tip.height)?;
+                copies.into_iter().try_for_each(|roots| open.import_ancestors(roots))?;
+            }
             let epochs = self.load_epochs(ledger.as_deref())?;
             let has_child = ledger.is_some() && self.find_child(&tip)?.is_some();
             let min_height = tip.height + if has_child { MAX_REPLAYED_HEIGHTS } else { 1 };

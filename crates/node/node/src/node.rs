@@ -50,6 +50,8 @@ pub struct Node {
     pub interceptor: Arc<dyn Interceptor>,
     pub runtime: tokio::runtime::Handle,
     pub ledger: RwLock<Option<Arc<Ledger>>>,
+    /// Set instead of `ledger` while no peer supplies the base of the adopted manifest, for a later manifest (F8).
+    pub waiting_ledger: Mutex<std::sync::Weak<Ledger>>,
     pub archive: Option<crate::archive::NodeArchive>,
     /// Serves `ledger` to peers. Before that is set, serves the blocks below a trusted header.
     pub sync_source: RwLock<Option<Arc<qledger_sync::Server>>>,

@@ -39,6 +39,18 @@ impl StoredRestart {
     pub fn get_manifest(&self) -> &RestartManifest {
         &self.notice.approved.manifest
     }
+
+    /// The highest head that the operators have seen.
+    pub fn compute_signed_height(&self) -> qledger_types::Height {
+        let manifest = self.get_manifest();
+        manifest.discarded_heads.iter().map(|head| head.height).fold(manifest.base.height, Ord::max)
+    }
+
+    /// Whether a ledger of `incarnation` lacks the manifest's first block, so that the chain may have reached `height`
+    /// without the manifest (F8).
+    pub fn may_hide_height(&self, incarnation: Incarnation, height: qledger_types::Height) -> bool {
+        incarnation < self.get_manifest().incarnation && height > self.compute_signed_height()
+    }
 }
 
 /// Asks the ledger's supervisor to adopt a notice. It must stop the ledger first, so that the head stays as it is checked.

@@ -190,6 +190,7 @@ pub(crate) fn start_node(config: Config, interceptor: Arc<dyn Interceptor>) -> R
         restart: RwLock::new(restart),
         adoption_requests: (adoption_sender, adoption_receiver.into()),
         opened_ledger: Arc::default(),
+        waiting_ledger: parking_lot::Mutex::default(),
         failure: watch::Sender::new(None),
     });
     crate::failover::start_heartbeats(&node)?;

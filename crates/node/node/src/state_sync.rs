@@ -276,6 +276,7 @@ async fn run_replicas(node: &Arc<Node>, ledger: &Arc<Ledger>) -> Result<Option<S
 pub async fn close_ledger(node: &Node) -> Result<()> {
     node.inbox.stop_replica().await;
     *node.sync_source.write() = None;
+    *node.waiting_ledger.lock() = std::sync::Weak::new();
     node.archive.iter().for_each(|archive| *archive.view.write() = None);
     let ledger = node.ledger.write().take();
     let spare_executor = node.spare_executor.lock().take();

@@ -6,12 +6,12 @@ use std::path::Path;
 
 use anyhow::Result;
 use qledger_storage::{ArchivedBlock, Head, read_packed_header, unpack_block};
-use qledger_types::{CertifiedHeader, Hash, Height, MembershipTransition, RestartManifest, Value};
+use qledger_types::{CertifiedHeader, Hash, Height, MembershipTransition, RestartManifest, SubtreeRoot, Value};
 
 use crate::config::ArchiveConfig;
 use crate::format::{
-    CHECKPOINT_DIRECTORY, CheckpointDescriptor, ObjectReference, RESTART_DIRECTORY, TRANSITION_DIRECTORY,
-    build_pack_directory,
+    ANCESTOR_DIRECTORY, CHECKPOINT_DIRECTORY, CheckpointDescriptor, ObjectReference, RESTART_DIRECTORY,
+    TRANSITION_DIRECTORY, build_pack_directory,
 };
 use crate::store::{ArchiveError, Store, decode_object, wait_for_future};
 use crate::{ArchiveListing, listing};
@@ -191,6 +191,11 @@ impl BlockSource {
     /// The unverified transitions into `epoch`.
     pub fn list_transitions(&self, epoch: u64) -> Result<Vec<MembershipTransition>> {
         self.read_numbered(TRANSITION_DIRECTORY, epoch)
+    }
+
+    /// The unverified results of [`qledger_storage::Ledger::export_ancestors`] for the checkpoints of `height`.
+    pub fn list_ancestor_roots(&self, height: Height) -> Result<Vec<Vec<SubtreeRoot>>> {
+        self.read_numbered(ANCESTOR_DIRECTORY, height)
     }
 
     /// Ascending.

@@ -10,6 +10,7 @@ use sha2::{Digest, Sha256};
 use crate::index_tree::NodeReference;
 
 pub const VERSION_DIRECTORY: &str = "v1";
+pub const ANCESTOR_DIRECTORY: &str = "ancestors";
 pub const BLOCK_DIRECTORY: &str = "blocks";
 pub const GROUP_HEIGHTS: u64 = 1 << 20;
 pub const CATALOG_DIRECTORY: &str = "catalogs";

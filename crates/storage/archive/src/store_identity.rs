@@ -1,13 +1,14 @@
 //! Recognizes the store that a node's catalog describes (AR20). A name determines an object's content, so the node's own
-//! objects identify it: a store of an earlier release or a complete copy passes, and an outdated copy does not.
+//! objects identify it: a store of an earlier release or a complete copy passes, and a copy without released heights does not.
 
 use std::path::{Path, PathBuf};
 
+use qledger_storage::Ledger;
 use qledger_types::Hash;
 
 use crate::catalog::Catalog;
 use crate::config::ArchiveConfig;
-use crate::format::{BLOCK_DIRECTORY, ObjectReference};
+use crate::format::{BLOCK_DIRECTORY, CHECKPOINT_DIRECTORY, ObjectReference};
 use crate::history::ArchivedHistory;
 use crate::store::{ArchiveError, ArchiveResult, Store};
 
@@ -73,6 +74,46 @@ impl ArchivedHistory {
     /// Fails as in an outage if the store is an empty mount point, another bucket or an outdated copy.
     pub fn check_store_identity(&self) -> ArchiveResult<()> {
         check_identity(&self.store, &self.get_catalog())
+    }
+
+    /// If the store lacks the catalog's last upload, it is a copy from before that. Removes all that it lacks from the
+    /// catalog, so that it is uploaded again now, and not only at its release. Returns whether the catalog has changed.
+    pub(crate) fn forget_absent_uploads(&self, ledger: &Ledger) -> anyhow::Result<bool> {
+        let (catalog, has_list) =
+            (self.get_catalog(), |list: &ObjectReference| self.store.has_object(&list.build_list_name()));
+        let unreleased = || catalog.volumes.iter().filter(|volume| !volume.is_released);
+        let last_list = catalog.pending_segments.last().or(unreleased().next_back().map(|volume| &volume.index_parts));
+        let Some(last_list) = last_list else { return Ok(false) };
+        if has_list(last_list)? {
+            return Ok(false);
+        }
+        let (stored, incomplete) = (ledger.list_stored_heights(), ledger.list_incomplete_heights());
+        let mut absent = Vec::new();
+        for volume in unreleased() {
+            // The store's packs may be the only copy of what the ledger lacks, so AR4 decides on such a volume.
+            let heights = volume.get_heights();
+            if stored.gaps(&heights).next().is_none()
+                && !incomplete.overlaps(&heights)
+                && ledger.check_readable(heights).is_ok()
+                && !has_list(&volume.index_parts)?
+            {
+                absent.push(*volume);
+            }
+        }
+        let cause = format!("archive_store is outdated or damaged: it lacks {}", last_list.build_list_name());
+        anyhow::ensure!(!absent.is_empty() || !catalog.pending_segments.is_empty(), cause);
+        let checkpoints = self.store.list_references(CHECKPOINT_DIRECTORY)?;
+        // The store can have been unmounted during this step.
+        self.check_store_identity()?;
+        self.report_error(&format_args!("{cause}; uploading the missing heights again"));
+        self.update_catalog(|catalog| {
+            catalog.volumes.retain(|volume| !absent.contains(volume));
+            catalog.pending_segments.clear();
+            if checkpoints.iter().all(|checkpoint| checkpoint.first_height != catalog.checkpoint_height) {
+                (catalog.checkpoint_height, catalog.checkpoint_time_ms) = (0, 0);
+            }
+        })?;
+        Ok(true)
     }
 }
 

@@ -15,8 +15,8 @@ use crate::backfill_wait::BackfillWait;
 use crate::block_import::BlockImport;
 use crate::catalog::Catalog;
 use crate::format::{
-    CATALOG_DIRECTORY, CHECKPOINT_DIRECTORY, CheckpointDescriptor, ObjectReference, PART_BYTES, RESTART_DIRECTORY,
-    TRANSITION_DIRECTORY, Volume, build_checkpoint_part_name, build_index_part_name, compute_hash,
+    ANCESTOR_DIRECTORY, CATALOG_DIRECTORY, CHECKPOINT_DIRECTORY, CheckpointDescriptor, ObjectReference, PART_BYTES,
+    RESTART_DIRECTORY, TRANSITION_DIRECTORY, Volume, build_checkpoint_part_name, build_index_part_name, compute_hash,
 };
 use crate::history::ArchivedHistory;
 use crate::index_tree::TreeWriter;
@@ -97,8 +97,12 @@ pub struct Uploader {
     /// The first height of a damaged volume that is not uploaded again yet, and when the damage was found.
     damaged_volume: Option<(Height, Instant)>,
     next_gap_check_time: Instant,
+    /// The catalog's heights at the last check of the gaps.
+    checked_heights: RangeSet<Height>,
     next_release_time: Instant,
     next_checkpoint_time: Instant,
+    /// Earlier releases uploaded checkpoints without the transitions that verify them.
+    has_checked_transitions: bool,
     is_stopped: Arc<AtomicBool>,
 }
 
@@ -128,11 +132,13 @@ impl Uploader {
             completion_heights: RangeSet::new(),
             damaged_volume: None,
             next_gap_check_time: Instant::now(),
+            checked_heights: RangeSet::new(),
             next_release_time: Instant::now(),
             first_required_height: archive.config.first_required_height,
             reported_height: 0,
             unreported_heights: BTreeSet::new(),
             next_checkpoint_time: Instant::now(),
+            has_checked_transitions: false,
             is_stopped: Arc::default(),
         }
     }
@@ -224,6 +230,7 @@ impl Uploader {
         self.backfill_wait.begin_step();
         // Each job runs even if another fails, or one unreadable object would stop the upload of new history.
         let results = [
+            self.archive.forget_absent_uploads(&ledger),
             self.recover_catalog(&ledger),
             continue_parent_searches(&ledger),
             self.check_old_gaps(&ledger),
@@ -269,16 +276,24 @@ impl Uploader {
         Ok(had_work)
     }
 
-    /// Lets backfill fill the gaps below the retention floor, and reports those that it cannot (AR15).
+    /// Lets backfill fill the gaps below archived blocks, and reports those below the retention floor that it cannot (AR15).
     fn check_old_gaps(&mut self, ledger: &Ledger) -> Result<bool> {
-        if self.backfill_timeout.is_some() || Instant::now() < self.next_gap_check_time {
+        let (archived, is_due) =
+            (self.archive.get_catalog().list_heights(), Instant::now() >= self.next_gap_check_time);
+        if is_due {
+            self.next_gap_check_time = Instant::now() + DAMAGE_RETRY_INTERVAL;
+        } else if archived == self.checked_heights {
             return Ok(false);
         }
-        self.next_gap_check_time = Instant::now() + DAMAGE_RETRY_INTERVAL;
+        self.checked_heights = archived;
         let mut result = Ok(false);
-        for gap in ledger.list_insertable_gaps().iter().filter(|gap| *gap.end() < ledger.get_retention_floor()) {
+        for gap in ledger.list_insertable_gaps() {
+            let is_old = *gap.end() < ledger.get_retention_floor();
+            if is_old && self.backfill_timeout.is_some() {
+                continue;
+            }
             result = ledger.read_finalized_value(*gap.end(), true).map_err(Into::into).and(result);
-            if ledger.is_height_unavailable(*gap.end()) && !self.is_recovering {
+            if is_due && is_old && ledger.is_height_unavailable(*gap.end()) && !self.is_recovering {
                 self.archive.report_error(&format_args!("the archive lacks heights {gap:?}, and so does every peer"));
             }
         }
@@ -639,7 +654,11 @@ impl Uploader {
         Ok(())
     }
 
-    fn upload_checkpoint(&self, ledger: &Ledger, catalog: &Catalog) -> Result<bool> {
+    fn upload_checkpoint(&mut self, ledger: &Ledger, catalog: &Catalog) -> Result<bool> {
+        if !self.has_checked_transitions && catalog.checkpoint_height > 0 {
+            self.upload_transitions(ledger)?;
+        }
+        self.has_checked_transitions = true;
         let newest = ledger.list_checkpoints().into_iter().next();
         let Some(ServedCheckpoint { checkpoint, head }) = newest else { return Ok(false) };
         let (height, time_ms) = (head.tip.height, head.tip.time_ms);
@@ -656,6 +675,11 @@ impl Uploader {
                 self.write_object(&build_checkpoint_part_name(height, &hash), std::mem::take(&mut part), &hash)?;
                 part_hashes.push(hash);
             }
+        }
+        // If the later packs are never uploaded, only these prove that the checkpoint descends from a backup (AR19).
+        let first_height = catalog.volumes.last().map_or(1, |volume| volume.get_heights().end);
+        if let Some(roots) = ledger.export_ancestors(&head.tip, first_height) {
+            self.write_referenced(height..height + 1, encode(&roots), |file| file.build_name(ANCESTOR_DIRECTORY))?;
         }
         let descriptor = encode(&CheckpointDescriptor { head: (*head).clone(), part_hashes });
         self.write_referenced(height..height + 1, descriptor, |file| file.build_name(CHECKPOINT_DIRECTORY))?;

@@ -50,6 +50,20 @@ pub(crate) fn move_file(source: &Path, directory: &Path) -> Result<()> {
     allow_missing(rename_durably(source, &target)).map(drop).map_write_error(&target)
 }
 
+/// If `path` is `discarded/N/` of a data directory, the directories that have its lower blocks: those of later
+/// restarts, in their order, and then the data directory.
+pub fn list_later_directories(path: &Path) -> Vec<PathBuf> {
+    let list_directories = || {
+        let path = path.canonicalize().ok()?;
+        let number: u32 = path.file_name()?.to_str()?.parse().ok()?;
+        let parent = path.parent().filter(|parent| parent.ends_with(DISCARDED_DIRECTORY))?;
+        let is_complete = |path: &PathBuf| path.join(FORMAT_FILE).exists();
+        let later = (u64::from(number) + 1..).map(|number| parent.join(number.to_string())).take_while(is_complete);
+        Some(later.chain(parent.parent().map(PathBuf::from).filter(is_complete)).collect())
+    };
+    list_directories().unwrap_or_default()
+}
+
 impl DataDirectory {
     /// Moves every block above `kept_height`, and all that derives from one, to a new directory that [`crate::Archive`]
     /// can read. Returns that directory. No ledger may be open.

@@ -42,6 +42,7 @@ pub use codec::{is_packed_without_batches, pack_block, read_packed_header, unpac
 pub use directory::{
     BATCH_DIRECTORY, BLOCK_DIRECTORY, CHECKPOINT_DIRECTORY, DataDirectory, FORMAT_VERSION, INDEX_DIRECTORY,
 };
+pub use discard::list_later_directories;
 pub use error::{Result, StorageError};
 pub use index::posting::{Position, Posting, build_postings, decode_position};
 pub use index::{IndexExport, decode_index_page};

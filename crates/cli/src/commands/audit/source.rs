@@ -6,8 +6,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use qledger_archive::{ArchiveConfig, ArchiveListing};
-use qledger_storage::Archive;
 use qledger_types::{Batch, CertifiedHeader, ChainTip, FinalizedBlock, Hash, Header, Height, TrustedHeader};
+
+use super::stored_blocks::StoredBlocks;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -18,7 +19,7 @@ struct StoreFile {
 }
 
 pub enum Source {
-    DataDirectory { archive: Box<Archive>, path: PathBuf, chain_id: Hash },
+    DataDirectory { blocks: StoredBlocks, path: PathBuf, chain_id: Hash },
     Store(Box<ArchiveListing>),
 }
 
@@ -56,15 +57,13 @@ impl Source {
     pub fn open(path: &Path, chain_id: Hash) -> Result<Self> {
         Ok(match find_store_config(path, chain_id)? {
             Some(config) => Self::Store(ArchiveListing::open(&config, chain_id)?.into()),
-            None => Self::DataDirectory { archive: Archive::open(path, chain_id)?.into(), path: path.into(), chain_id },
+            None => Self::DataDirectory { blocks: StoredBlocks::open(path, chain_id)?, path: path.into(), chain_id },
         })
     }
 
     pub fn find_last_height(&self) -> Result<Option<Height>> {
         match self {
-            Self::DataDirectory { archive, .. } => {
-                Ok(archive.list_stored_heights().last().map(|heights| *heights.end()))
-            }
+            Self::DataDirectory { blocks, .. } => Ok(blocks.find_last_height()),
             Self::Store(listing) => listing.find_last_height(),
         }
     }
@@ -92,7 +91,7 @@ impl Source {
 
     pub fn read_certified_header(&mut self, height: Height) -> Result<Option<CertifiedHeader>> {
         let finalized = match self {
-            Self::DataDirectory { archive, .. } => archive.read_block(height)?,
+            Self::DataDirectory { blocks, .. } => blocks.read_block(height)?,
             Self::Store(listing) => listing.read_block(height)?.map(|(finalized, _)| finalized),
         };
         Ok(finalized.map(|finalized| CertifiedHeader {
@@ -140,9 +139,7 @@ impl Source {
         let deadline = Instant::now() + timeout;
         loop {
             let block = match self {
-                Self::DataDirectory { archive, .. } => {
-                    archive.read_block(height)?.zip(archive.read_block_batches(height)?)
-                }
+                Self::DataDirectory { blocks, .. } => blocks.read_block_with_batches(height)?,
                 Self::Store(listing) => listing.read_block(height)?,
             };
             if let Some(block) = block {
@@ -150,8 +147,8 @@ impl Source {
             }
             ensure!(Instant::now() < deadline, "the block or one of its batches is damaged, pruned or not fetched yet");
             std::thread::sleep(POLL_INTERVAL);
-            if let Self::DataDirectory { archive, path, chain_id } = self {
-                **archive = Archive::open(path, *chain_id)?;
+            if let Self::DataDirectory { blocks, path, chain_id } = self {
+                *blocks = StoredBlocks::open(path, *chain_id)?;
             }
         }
     }

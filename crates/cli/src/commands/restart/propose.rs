@@ -145,6 +145,10 @@ fn select_base(collector: &Collector, arguments: &Arguments) -> Result<usize> {
 
 fn relate_head(collector: &mut Collector, base_index: usize, index: usize) -> Result<Relation> {
     let (base, head) = (collector.heads[base_index].id, collector.heads[index].id);
+    // Every branch starts at the genesis, and a proof would read all headers.
+    if head.height == 0 {
+        return Ok(Relation::Kept);
+    }
     match collector.find_ancestor(base_index, head.height)? {
         Some(ancestor) if ancestor == head => return Ok(Relation::Kept),
         None if head.height < base.height => return Ok(Relation::Unlinked),
@@ -172,9 +176,10 @@ fn report_heads(collector: &mut Collector, base_index: usize, relations: &[Relat
         Relation::Kept | Relation::Unlinked => None,
     };
     let (base_height, mut written) = (collector.heads[base_index].id.height, BTreeSet::new());
+    // A head that may extend the base, such as a signer's, is no evidence of a fork.
     let fork_heights = (relations.iter().filter_map(get_common_heights))
-        .reduce(|left, right| (left.0.min(right.0), left.1.min(right.1)))
-        .filter(|(min_height, _)| *min_height < base_height);
+        .filter(|(_, max_height)| *max_height < base_height)
+        .reduce(|left, right| (left.0.min(right.0), left.1.min(right.1)));
     for (index, relation) in relations.iter().enumerate() {
         let is_base = index == base_index;
         let common_heights = if is_base { fork_heights } else { get_common_heights(relation) };
@@ -265,7 +270,11 @@ fn report_missing_nodes(collector: &Collector, membership: &Membership) -> BTree
     }
     for view in collector.views.iter().filter(|view| view.record_id.is_none()) {
         if membership.find_by_key(&view.key).is_some() {
-            print_line!("NOT COLLECTED: the signing record of the validator with key {}. Start its signer", view.key);
+            print_line!(
+                "NOT COLLECTED: the signing record of the validator with key {}. Start its signer, unless the node waits \
+                 for the lost base of a manifest",
+                view.key
+            );
             running.insert(view.key);
         }
     }

@@ -32,15 +32,24 @@ fn find_partition_point(mut range: Range<u64>, mut is_before: impl FnMut(u64) ->
     Ok(range.start)
 }
 
-/// The last block of `heights` whose time is at most `time_ms`. The first one must be such a block.
+/// The last block of `heights` whose time is at most `time_ms`. The first one must be such a block. `find_gap_end`
+/// returns the height after the missing or unreadable blocks that include its argument.
 fn search_height(
     heights: Range<Height>,
     time_ms: u64,
     read_time: impl Fn(Height) -> ApiResult<u64>,
+    find_gap_end: impl Fn(Height) -> Option<Height>,
 ) -> ApiResult<HeightView> {
-    let is_before = |height| match read_time(height) {
-        Err(error) if error.0.error.code == ErrorCode::HistoryUnavailable => Ok(true),
-        result => Ok(result? <= time_ms),
+    // A block in a gap counts as the next readable one, which keeps the probes monotonic.
+    let is_before = |mut height| loop {
+        match read_time(height) {
+            Ok(block_time_ms) => return Ok(block_time_ms <= time_ms),
+            Err(error) => match find_gap_end(height).filter(|end| *end < heights.end) {
+                Some(end) => height = end,
+                None if error.0.error.code == ErrorCode::HistoryUnavailable => return Ok(true),
+                None => return Err(error),
+            },
+        }
     };
     let next_height = find_partition_point(heights.start + 1..heights.end, is_before)?;
     if next_height == heights.end {
@@ -59,12 +68,15 @@ fn search_height(
 fn search_next_entry(
     entry_count: u64,
     height: Height,
-    read_entry: impl Fn(u64) -> ApiResult<Option<StatementEntry>>,
+    read_entry: impl Fn(u64) -> Result<Option<StatementEntry>, StorageError>,
 ) -> ApiResult<Option<StatementEntry>> {
     // The result is that of a probe, because a second read of its number could return a backfilled entry.
     let mut next = None;
     find_partition_point(1..entry_count + 1, |number| {
-        let entry = read_entry(number)?;
+        let entry = match read_entry(number) {
+            Err(StorageError::BlockUnavailable { height: entry_height }) if entry_height <= height => return Ok(true),
+            entry => entry?,
+        };
         let is_before = entry.is_some_and(|entry| entry.located.height <= height);
         if !is_before {
             next = entry;
@@ -131,7 +143,10 @@ pub async fn find_height(
         // A time within the local blocks must not depend on the archive store.
         let local_start = ledger.list_stored_heights().first().map_or(0, |heights| heights.start);
         let is_local = read_time(local_start).is_ok_and(|start_time_ms| start_time_ms <= time_ms);
-        search_height(if is_local { local_start } else { 0 }..latest_height + 1, time_ms, read_time).map(Json)
+        let find_gap_end =
+            |height| Some(ledger.list_history_gaps().iter().find(|gap| gap.contains(&height))?.end() + 1);
+        let heights = if is_local { local_start } else { 0 }..latest_height + 1;
+        search_height(heights, time_ms, read_time, find_gap_end).map(Json)
     };
     context.read_history(&context.statement_workers, ledger, search).await
 }
@@ -160,7 +175,7 @@ pub async fn get_balance(
     let search = move |ledger: &Ledger| {
         let loss_count = ledger.count_lost_blocks();
         let search_entry = |ledger: &Ledger| {
-            let read_entry = |number| ApiResult::Ok(ledger.read_statement(id, number, 1)?.entries.pop());
+            let read_entry = |number| Ok(ledger.read_statement(id, number, 1)?.entries.pop());
             search_next_entry(current.entry_count, height, read_entry)
         };
         let require_history = |ledger: &Ledger| require_history_after(ledger, height);
@@ -280,9 +295,26 @@ mod tests {
                     .then_some(10 * height)
                     .ok_or_else(|| build_history_error("block", height))
             };
-            match search_height(0..100, time_ms, read_time) {
+            match search_height(0..100, time_ms, read_time, |_| None) {
                 Ok(view) => assert_eq!(view.height, time_ms / 10),
                 Err(error) => assert!(time_ms < 800 && error.0.error.code == ErrorCode::HistoryUnavailable),
+            }
+        }
+    }
+
+    #[test]
+    fn test_bug_3371_height_search_needs_only_the_blocks_around_its_time() {
+        let errors: [fn(Height) -> ApiError; 2] =
+            [|height| StorageError::BlockUnavailable { height }.into(), |height| build_history_error("block", height)];
+        for (build_error, gap) in
+            errors.into_iter().flat_map(|error| (1..96).map(move |start| (error, start..start + 3)))
+        {
+            let read_time = |height| if gap.contains(&height) { Err(build_error(height)) } else { Ok(10 * height) };
+            for height in 0..99 {
+                let view =
+                    search_height(0..100, 10 * height, read_time, |height| gap.contains(&height).then_some(gap.end));
+                let expected = (!gap.contains(&height) && !gap.contains(&(height + 1))).then_some(height);
+                assert_eq!(view.ok().map(|view| view.height), expected, "gap {gap:?}");
             }
         }
     }

@@ -30,7 +30,7 @@ pub struct EpochQuery {
 }
 
 fn get_stored_ledger(context: &Context) -> ApiResult<Arc<Ledger>> {
-    context.node.get_ledger().ok_or_else(ApiError::from_syncing)
+    context.node.get_stored_ledger().ok_or_else(ApiError::from_syncing)
 }
 
 async fn read_height<T: Send + 'static>(
@@ -57,7 +57,7 @@ pub async fn get_restart(
         let (status, (key, peers)) = (node.get_replica_status(), node.list_keys());
         // Read first, so that `head` includes the replayed blocks if this is false.
         let has_unread_store = node.has_unread_store();
-        let head = node.get_ledger().map(|ledger| ledger.get_head()).map(|head| StoredHeadView {
+        let head = node.get_stored_ledger().map(|ledger| ledger.get_head()).map(|head| StoredHeadView {
             certified: head.certified.clone(),
             membership: Membership::clone(&head.tip.registry.membership),
         });

@@ -13,7 +13,7 @@ use anyhow::{Context, Result, bail, ensure};
 use qledger_storage::{
     Archive, BATCH_DIRECTORY, BLOCK_DIRECTORY, CHECKPOINT_DIRECTORY, DataDirectory, INDEX_DIRECTORY,
 };
-use qledger_types::{Genesis, Height, Incarnation};
+use qledger_types::{Genesis, Hash, Height, Incarnation};
 
 use super::file_list::{
     FileEntry, FileList, LIST_FILE_NAME, PARTIAL_DIRECTORY, SourceVersion, build_backup_name, copy_prefix,
@@ -53,6 +53,8 @@ struct BackupWriter<'a> {
     previous: Option<(PathBuf, FileList)>,
     /// What `target` holds.
     files: BTreeMap<PathBuf, FileEntry>,
+    /// The last block that `source` is known to have had before the current pass.
+    start_height: Height,
     copied_bytes: u64,
     shared_bytes: u64,
 }
@@ -120,7 +122,7 @@ impl BackupWriter<'_> {
     }
 
     /// Returns whether `target` is consistent.
-    fn run_pass(&mut self) -> Result<bool> {
+    fn run_pass(&mut self, chain_id: Hash) -> Result<bool> {
         let first_segment = self.list_files(BLOCK_DIRECTORY)?.into_iter().next();
         let mut is_consistent = true;
         for directory in COPY_ORDER {
@@ -139,7 +141,12 @@ impl BackupWriter<'_> {
             }
         }
         // Pruning deletes the first segment, and then batches that the copied blocks may need.
-        Ok(is_consistent && first_segment.is_none_or(|file| self.source.join(file).exists()))
+        if !is_consistent || first_segment.is_some_and(|file| !self.source.join(file).exists()) {
+            return Ok(false);
+        }
+        // The blocks above a new gap need the checkpoint of a state sync, which this pass may not have listed.
+        let Some(heights) = Archive::open(&self.target, chain_id)?.list_stored_heights().pop() else { return Ok(true) };
+        Ok(*heights.start() <= std::mem::replace(&mut self.start_height, *heights.end()) + 1)
     }
 }
 
@@ -172,7 +179,7 @@ pub fn create_backup(config: &Config, output_directory: &Path) -> Result<BackupS
     let (source, chain_id) = (&config.data_dir, genesis.compute_chain_id());
     ensure!(DataDirectory::is_initialized(source), "no node has started on data_dir {}", source.display());
     check_no_partial_restore(source)?;
-    Archive::open(source, chain_id)?;
+    let start_height = super::find_stored_height(source, chain_id)?;
     let _lock = lock_output_directory(output_directory, source)?;
     // A backup with a damaged list shares no file.
     let previous =
@@ -185,10 +192,17 @@ pub fn create_backup(config: &Config, output_directory: &Path) -> Result<BackupS
     for directory in COPY_ORDER {
         fs::create_dir_all(target.join(directory)).with_context(|| format!("cannot create {}", target.display()))?;
     }
-    let mut writer =
-        BackupWriter { source, target, previous, files: BTreeMap::new(), copied_bytes: 0, shared_bytes: 0 };
+    let mut writer = BackupWriter {
+        source,
+        target,
+        previous,
+        files: BTreeMap::new(),
+        start_height,
+        copied_bytes: 0,
+        shared_bytes: 0,
+    };
     let mut pass_count = 1;
-    while !writer.run_pass()? {
+    while !writer.run_pass(chain_id)? {
         if pass_count == MAX_PASS_COUNT {
             bail!(
                 "the node deleted files during each of {MAX_PASS_COUNT} passes; use a faster --output, or stop the node"

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use qledger_storage::{DataDirectory, Ledger, LedgerOptions};
-use qledger_types::{Genesis, Height, RestartManifest, TrustedHeader};
+use qledger_types::{Genesis, TrustedHeader};
 
 use super::file_list::{
     FileList, LIST_FILE_NAME, copy_prefix, find_latest_backup, list_backups, parse_backup_name, remove_if_present,
@@ -41,11 +41,6 @@ struct Backup {
     list: FileList,
 }
 
-/// The highest head that the operators have seen.
-fn compute_signed_height(manifest: &RestartManifest) -> Height {
-    manifest.discarded_heads.iter().map(|head| head.height).fold(manifest.base.height, Ord::max)
-}
-
 /// A backup that lacks the first block of its manifest does not prove that the restart took place. If another backup
 /// has blocks above every head that the operators saw, the chain may have resumed by itself (F8).
 fn check_no_competing_backup(directory: &Path, selected: &Path, genesis: &Genesis) -> Result<()> {
@@ -54,7 +49,7 @@ fn check_no_competing_backup(directory: &Path, selected: &Path, genesis: &Genesi
     if StoredHead::read(selected, genesis, None)?.incarnation >= manifest.incarnation {
         return Ok(());
     }
-    let signed_height = compute_signed_height(manifest);
+    let signed_height = stored.compute_signed_height();
     let ranked = list_backups(directory)?.into_iter().filter_map(|path| Some((parse_backup_name(&path)?, path)));
     match ranked.filter(|((incarnation, _), _)| *incarnation < manifest.incarnation).max() {
         Some(((_, height), other)) if height > signed_height && other != selected => bail!(
@@ -198,10 +193,8 @@ fn open_last_state(config: &Config, options: LedgerOptions) -> Result<Arc<Ledger
         height + 1
     );
     if let Some(stored) = read_restart(&config.data_dir)? {
-        let manifest = stored.get_manifest();
         ensure!(
-            ledger.get_head().tip.registry.membership.get_incarnation() >= manifest.incarnation
-                || last_height <= compute_signed_height(manifest),
+            !stored.may_hide_height(ledger.get_head().tip.registry.membership.get_incarnation(), last_height),
             "data_dir has a restart manifest without its first block, and archive_store reaches height {last_height}, \
              above every head of that manifest. If the chain resumed without the manifest, do not start this node: \
              move data_dir away, and restore without this backup"

@@ -86,11 +86,14 @@ pub fn get_archive_check(node: &Node) -> ArchiveCheck {
     }
 }
 
-/// F12: the blocks of a later incarnation can be lower than a head on the branch that it has discarded.
+/// F12: the blocks of a later incarnation can be lower than a head on the branch that it has discarded. The replay
+/// also skips the blocks above an adopted manifest, which may never have taken effect.
 pub fn has_unread_store(node: &Node) -> bool {
     let Some(archive) = &node.archive else { return false };
     let incarnation = node.get_ledger().map_or(0, |ledger| ledger.get_head().tip.registry.membership.get_incarnation());
-    get_state(node) != StoreState::Passed || *archive.last_incarnation.lock() > incarnation
+    get_state(node) != StoreState::Passed
+        || *archive.last_incarnation.lock() > incarnation
+        || node.get_restart().is_some_and(|stored| stored.may_hide_height(incarnation, *archive.last_height.lock()))
 }
 
 fn set_state(node: &Node, state: StoreState) {
@@ -150,6 +153,7 @@ async fn inspect_store(node: &Arc<Node>, ledger: &Arc<Ledger>, start_height: Hei
     let last_incarnation =
         read_store(node, ledger, LISTING_TIMEOUT, move || replay.lock().find_last_incarnation()).await?;
     *archive.last_incarnation.lock() = last_incarnation;
+    *archive.last_height.lock() = last_height;
     if last_height < start_height.max(1) {
         return Ok((last_height, LaterBlocks::None));
     }

@@ -143,8 +143,15 @@ pub async fn establish_trust(node: &Arc<Node>, mut ledger: Option<Arc<Ledger>>) 
         let head_time_ms = ledger.as_ref().map_or(0, |ledger| ledger.get_head().tip.time_ms);
         let is_usable =
             |header: &Header| is_exempt || selected.is_none() || is_recent(node, header.time_ms.max(head_time_ms));
+        let waiting_ledger = ledger.as_ref().filter(|_| is_restarting).map(Arc::downgrade).unwrap_or_default();
+        let publish_ledger = async {
+            tokio::time::sleep(WARNING_INTERVAL).await;
+            *node.waiting_ledger.lock() = waiting_ledger;
+            std::future::pending::<std::convert::Infallible>().await
+        };
         let find_header = async {
             tokio::select! {
+                never = publish_ledger => match never {},
                 header = peers.wait_for_stored_header() => header.clone(),
                 never = discover_peers(&peers) => match never {},
             }
@@ -162,6 +169,7 @@ pub async fn establish_trust(node: &Arc<Node>, mut ledger: Option<Arc<Ledger>>) 
                 }
             },
         };
+        *node.waiting_ledger.lock() = std::sync::Weak::new();
         ensure!(is_usable(&header), build_age_error(node, header.height));
         ledger = Some(tokio::select! {
             ledger = reach_header(node, &peers, &header, ledger) => ledger.map_err(|error| {

@@ -458,3 +458,33 @@ fn test_bug_3089_history_that_the_store_supplies_is_not_reported_as_lost() {
         assert_eq!((fixture.view.list_history_gaps(), fixture.archive.get_statistics().error_count), (Vec::new(), 0));
     }
 }
+
+#[test]
+fn test_bug_3382_backfill_reaches_a_gap_below_an_unreleased_volume() {
+    let mut source = delete_segment(Fixture::create(|config| config.local_seconds = u64::MAX), 65);
+    source.abandon_missing_history();
+    source.upload_history();
+    // The import then stops in the middle of the volume above the gap.
+    let config = ArchiveConfig { volume_heights: 64, ..source.config.clone() };
+    let mut fixture = replace_disk(&config, fs::read(source.node.build_path("archive-catalog")).ok());
+    fixture.upload_history();
+    assert!(!fixture.ledger.list_stored_heights().contains(&129));
+    let gaps = fixture.ledger.list_required_gaps(false).unwrap();
+    assert!(gaps.iter().any(|gap| *gap.end() == 128), "{gaps:?}");
+    fixture.ledger.insert_block(&CHAIN.get_block(128).finalized).unwrap();
+}
+
+#[test]
+fn test_bug_3381_outdated_copy_of_the_store_gets_the_unreleased_uploads_again() {
+    let mut fixture = Fixture::create(|config| config.local_seconds = u64::MAX);
+    while fixture.archive.list_heights().is_empty() {
+        assert!(fixture.uploader.run_step().unwrap());
+    }
+    let copied_paths = list_objects(&fixture.get_directory());
+    fixture.upload_history();
+    let expected_paths = list_objects(&fixture.get_directory());
+    expected_paths.iter().filter(|path| !copied_paths.contains(path)).for_each(|path| fs::remove_file(path).unwrap());
+    fixture.upload_history();
+    assert_eq!(list_objects(&fixture.get_directory()), expected_paths);
+    assert_eq!(fixture.archive.get_statistics().error_count, 1);
+}

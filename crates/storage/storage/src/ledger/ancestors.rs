@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering;
 
 use qledger_types::merkle::{compute_root, hash_pair};
-use qledger_types::{AncestryProof, BlockId, Hash, Height, Subtree};
+use qledger_types::{AncestryProof, BlockId, ChainTip, Hash, Height, Subtree, SubtreeRoot};
 
 use super::Ledger;
 use crate::ancestor_file::{build_nodes, select_leaves};
@@ -11,6 +11,8 @@ use crate::error::Result;
 
 /// One read, and one response of a peer, covers at most this many levels: 1,024 hashes.
 const ANCESTOR_PAGE_LEVELS: u8 = 10;
+/// About 8 MiB of [`Ledger::export_ancestors`].
+const MAX_EXPORTED_LEAVES: u64 = 1 << 18;
 
 /// The result of checking the path to one leaf.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -50,6 +52,45 @@ impl Ledger {
         let ancestors = tip.build_accumulator()?.compute_root();
         let proof = self.prove_ancestry([block.height, tip.height])?;
         Some(proof.verify_leaf(block.height, tip.height + 1, &ancestors)? == block.compute_leaf())
+    }
+
+    /// Consecutive subtrees of the accumulator of `tip`, with each leaf from the page of `first_height` on. Omits the
+    /// lower leaves if they exceed [`MAX_EXPORTED_LEAVES`], or if one is missing. `None` before rule version 4.
+    pub fn export_ancestors(&self, tip: &ChainTip, first_height: Height) -> Option<Vec<SubtreeRoot>> {
+        let accumulator = tip.build_accumulator()?;
+        let (end_index, index) =
+            (accumulator.get_leaf_count(), first_height.saturating_sub(accumulator.get_first_height()));
+        let page_index = index.min(end_index - 1) >> ANCESTOR_PAGE_LEVELS << ANCESTOR_PAGE_LEVELS;
+        let max_count = MAX_EXPORTED_LEAVES.min(end_index - page_index);
+        let build_proof =
+            |count| self.shared.stores.ancestors.build_proof(&accumulator, &(end_index - count..end_index).collect());
+        let proof = (0..=max_count.ilog2()).find_map(|shift| build_proof(max_count >> shift))?;
+        Some(proof.subtrees)
+    }
+
+    /// Durably stores the result of [`Self::export_ancestors`] if it leads to the head's accumulator.
+    pub fn import_ancestors(&self, subtrees: Vec<SubtreeRoot>) -> Result<()> {
+        let (tip, proof) = (&self.get_head().tip, AncestryProof { subtrees });
+        let Some(accumulator) = tip.build_accumulator() else { return Ok(()) };
+        if proof.verify_leaves(tip.height + 1, &accumulator.compute_root()).is_none() {
+            return Ok(());
+        }
+        let (file, _guard) = (&self.shared.stores.ancestors, self.shared.stores.monitor.begin_write()?);
+        let (mut peaks, mut first_index) = (Vec::<(Subtree, Hash)>::new(), 0);
+        for SubtreeRoot { level, mut root } in proof.subtrees {
+            if first_index == accumulator.get_leaf_count() {
+                break;
+            }
+            let mut subtree = Subtree { level, first_index };
+            file.write_nodes(subtree, &[root])?;
+            while let Some((left, left_root)) = peaks.pop_if(|(left, _)| left.level == subtree.level) {
+                (subtree, root) = (Subtree { level: left.level + 1, ..left }, hash_pair(&left_root, &root));
+                file.write_nodes(subtree, &[root])?;
+            }
+            first_index = subtree.get_end_index();
+            peaks.push((subtree, root));
+        }
+        file.sync_file()
     }
 
     /// Whether a proof has failed since the last call.

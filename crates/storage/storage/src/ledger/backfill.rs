@@ -108,16 +108,27 @@ impl Ledger {
     }
 
     /// The gaps that [`Self::insert_block`] can fill, ascending: those within retention, and below it those of the archive.
+    /// A gap ends before each archived range, which no peer may have, and whose first block links the gap's last one.
     pub fn list_insertable_gaps(&self) -> Vec<RangeInclusive<Height>> {
         let retained = self.shared.get_retained_heights(self.get_height());
         let mut known = self.subtract_unreadable(self.list_stored_heights());
-        let mut first_height = retained.start;
+        let (mut first_height, mut archived_starts) = (retained.start, Vec::new());
         if let Some(archive) = self.shared.stores.archive.get() {
             let mut archived = archive.list_heights();
+            archived_starts.extend(archived.iter().map(|heights| heights.start));
             archived.remove(retained.start..Height::MAX);
             (first_height, known) = (1, &known | &archived);
         }
-        known.gaps(&(first_height..retained.end)).map(|gap| gap.start..=gap.end - 1).collect()
+        let mut gaps = Vec::new();
+        for gap in known.gaps(&(first_height..retained.end)) {
+            let inner_starts = archived_starts.iter().copied().filter(|start| (gap.start + 1..gap.end).contains(start));
+            let mut start = gap.start;
+            for end in inner_starts.chain([gap.end]) {
+                gaps.push(start..=end - 1);
+                start = end;
+            }
+        }
+        gaps
     }
 
     pub fn get_retention_floor(&self) -> Height {

@@ -4,9 +4,11 @@ use std::ops::{ControlFlow, Range};
 use std::time::Instant;
 
 use qledger_types::{AccountId, Height, Receipt, TransactionId};
+use rangemap::RangeSet;
 
 use super::Ledger;
 use super::remote::BLOCK_READS_TIMEOUT;
+use super::reread::check_searched;
 use crate::error::{Result, StorageError};
 use crate::index::Query;
 use crate::index::posting::{Position, Posting, build_body_range, build_id_range, build_statement_range};
@@ -135,16 +137,24 @@ impl Ledger {
         if heights.is_empty() {
             return Ok(None);
         }
-        let receipts = self.read_stored_key(postings.clone(), heights.clone())?;
-        let stored = receipts.into_iter().find(|located| located.receipt.id == *id);
-        stored.map_or_else(|| self.find_archived_receipt(id, postings, heights), |located| Ok(Some(located)))
+        let (receipts, skipped) = self.read_stored_key(postings.clone(), heights.clone())?;
+        let found = match receipts.into_iter().find(|located| located.receipt.id == *id) {
+            None => self.find_archived_receipt(id, postings, heights.clone())?,
+            stored => stored,
+        };
+        if found.is_none() {
+            check_searched(&skipped, heights)?;
+        }
+        Ok(found)
     }
 
     /// Returns the account's entries from `first_entry` on. A page shorter than `limit`, which is clamped to
-    /// [`MAX_STATEMENT_PAGE`], is the last unless it ends in the archive. Reads the disk.
+    /// [`MAX_STATEMENT_PAGE`], is the last unless it ends in the archive. Reads the disk. Fails with
+    /// `BlockUnavailable` if the page may lack an entry of an unreadable block, and names the highest such block.
     pub fn read_statement(&self, account: AccountId, first_entry: u64, limit: usize) -> Result<StatementPage> {
         let limit = limit.min(MAX_STATEMENT_PAGE);
-        let mut page = self.read_stored_statement(account, first_entry, limit)?;
+        let ((mut page, skipped), mut ends_in_archive) =
+            (self.read_stored_statement(account, first_entry, limit)?, false);
         if page.entries.first().is_none_or(|entry| entry.entry_count > first_entry.max(1)) {
             let (receipts, is_complete) = self.read_archived_entries(account, first_entry, limit)?;
             let archived: Vec<_> =
@@ -152,16 +162,34 @@ impl Ledger {
             let last_entry = archived.last().map_or(0, |entry| entry.entry_count);
             let stored = page.entries.into_iter().filter(|entry| is_complete && entry.entry_count > last_entry);
             page.entries = archived.into_iter().chain(stored).take(limit).collect();
+            ends_in_archive = !is_complete;
+        }
+        let (mut next_entry, mut start_height) = (first_entry.max(1), 1);
+        for entry in &page.entries {
+            if entry.entry_count > next_entry {
+                check_searched(&skipped, start_height..entry.located.height)?;
+            }
+            (next_entry, start_height) = (entry.entry_count + 1, entry.located.height);
+        }
+        if page.entries.len() < limit && !ends_in_archive {
+            check_searched(&skipped, start_height..Height::MAX)?;
         }
         Ok(page)
     }
 
-    fn read_stored_statement(&self, account: AccountId, first_entry: u64, limit: usize) -> Result<StatementPage> {
+    /// Also returns the unsearchable heights that it skipped.
+    fn read_stored_statement(
+        &self,
+        account: AccountId,
+        first_entry: u64,
+        limit: usize,
+    ) -> Result<(StatementPage, RangeSet<Height>)> {
         let stores = &self.shared.stores;
         self.repeat_until_stable(|| {
             let (height, mut positions) = (self.get_height(), Vec::new());
             let queries = [Query { postings: build_statement_range(account, first_entry), heights: 1..height + 1 }];
-            let heights = self.list_unpruned_heights(height);
+            let mut heights = self.list_unpruned_heights(height);
+            let skipped = self.take_unsearchable_heights(&mut heights);
             let search = stores.index.visit_postings(
                 &stores.blocks,
                 &heights,
@@ -174,14 +202,9 @@ impl Ledger {
             );
             let Some(()) = search? else { return Ok(None) };
             positions.truncate(limit);
-            let receipts = self.read_positions(&positions)?;
-            Ok(receipts.map(|receipts| StatementPage {
-                height,
-                entries: receipts
-                    .into_iter()
-                    .filter_map(|located| build_entry(account, first_entry, located))
-                    .collect(),
-            }))
+            let Some(receipts) = self.read_positions(&positions)? else { return Ok(None) };
+            let entries = receipts.into_iter().filter_map(|located| build_entry(account, first_entry, located));
+            Ok(Some((StatementPage { height, entries: entries.collect() }, skipped)))
         })
     }
 }

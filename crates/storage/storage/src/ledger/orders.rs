@@ -96,7 +96,7 @@ impl Ledger {
     }
 
     /// Like [`Self::find_open_orders`], and then searches the disk and a view's archive. An order stays `Unsearched` only
-    /// if the time limit or a failure of the archive ended the search.
+    /// if the time limit, a failure of the archive or an unreadable block left the search incomplete.
     pub fn find_orders(&self, orders: &[OrderId]) -> Result<OrderLookup> {
         let (mut lookup, deadline) = (self.find_open_orders(orders)?, Instant::now() + BLOCK_READS_TIMEOUT);
         self.get_local_ledger().search_orders(orders, &mut lookup, OrderOutcome::Unsearched, deadline)?;

@@ -113,45 +113,58 @@ impl Ledger {
     }
 
     /// The stored receipts in `heights` under the one key of `postings`. Of a payment key, those that [`Self::scan_key`] keeps.
+    /// Also returns the unsearchable heights that it skipped.
     pub(super) fn read_stored_key(
         &self,
         postings: Range<Posting>,
         heights: Range<Height>,
-    ) -> Result<Vec<LocatedReceipt>> {
+    ) -> Result<(Vec<LocatedReceipt>, RangeSet<Height>)> {
         let limit = if get_filter_key(postings.start).is_some() { FIRST_POSTING_COUNT } else { usize::MAX };
-        let read_first =
-            || self.read_first_receipts(std::slice::from_ref(&postings), &self.list_readable_range(&heights), limit);
-        let first = self.repeat_until_stable(read_first)?;
+        let (first, skipped) = self.search_stored_keys(std::slice::from_ref(&postings), &heights, limit)?;
         if first.posting_counts[0] < limit {
-            return Ok(first.receipts.into_iter().map(|(located, _)| located).collect());
+            return Ok((first.receipts.into_iter().map(|(located, _)| located).collect(), skipped));
         }
-        let stored = self.list_readable_range(&heights);
+        let mut stored = self.list_readable_range(&heights);
+        let skipped = self.take_unsearchable_heights(&mut stored);
         let mut receipts = self.scan_stored_key(postings.start, &stored, Instant::now() + LOCAL_SCAN_TIMEOUT)?;
         receipts.retain(|located| stored.contains(&located.height));
-        Ok(receipts)
+        Ok((receipts, skipped))
+    }
+
+    /// Like [`Self::read_first_receipts`], in the stored part of `heights`. Also returns the heights that it skipped.
+    fn search_stored_keys(
+        &self,
+        ranges: &[Range<Posting>],
+        heights: &Range<Height>,
+        limit: usize,
+    ) -> Result<(FirstReceipts, RangeSet<Height>)> {
+        self.repeat_until_stable(|| {
+            let mut stored = self.list_readable_range(heights);
+            let skipped = self.take_unsearchable_heights(&mut stored);
+            Ok(self.read_first_receipts(ranges, &stored, limit)?.map(|first| (first, skipped)))
+        })
     }
 
     /// The first `limit` receipts in `heights` of each of `ranges`. A view also searches the archive. The flag is false
-    /// if that search ended early.
+    /// if that search ended early, or if a stored height is unsearchable.
     pub(super) fn read_keys(
         &self,
         ranges: &[Range<Posting>],
         heights: Range<Height>,
         limit: usize,
     ) -> Result<(FirstReceipts, bool)> {
-        let mut first =
-            self.repeat_until_stable(|| self.read_first_receipts(ranges, &self.list_readable_range(&heights), limit))?;
+        let (mut first, skipped) = self.search_stored_keys(ranges, &heights, limit)?;
         let (archived, searched) = self.search_archived_keys(ranges, heights.clone(), limit);
         first.receipts.extend(archived.receipts);
         first.posting_counts.iter_mut().zip(archived.posting_counts).for_each(|(sum, count)| *sum += count);
         let mut unsearched = self.list_available_heights();
         let excluded = [0..heights.start, searched, heights.end.min(self.get_pruned_heights().end)..Height::MAX];
         excluded.into_iter().filter(|heights| !heights.is_empty()).for_each(|heights| unsearched.remove(heights));
-        Ok((first, self.view.is_none() || unsearched.is_empty()))
+        Ok((first, skipped.is_empty() && (self.view.is_none() || unsearched.is_empty())))
     }
 
     /// The part of `heights` that is published and stored.
-    fn list_readable_range(&self, heights: &Range<Height>) -> RangeSet<Height> {
+    pub(super) fn list_readable_range(&self, heights: &Range<Height>) -> RangeSet<Height> {
         let mut stored = self.shared.list_readable_heights(self.get_height().min(heights.end - 1));
         stored.remove(0..heights.start);
         stored

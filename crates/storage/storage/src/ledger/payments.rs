@@ -11,6 +11,7 @@ use rangemap::RangeSet;
 use super::lookup::MAX_UNINDEXED_HEIGHTS;
 use super::payment_keys::{FIRST_POSTING_COUNT, FirstReceipts, KeySet, LOCAL_SCAN_TIMEOUT};
 use super::remote::BLOCK_READS_TIMEOUT;
+use super::reread::check_searched;
 use super::{Ledger, LocatedReceipt, OrderOutcome};
 use crate::error::Result;
 use crate::index::count_heights;
@@ -36,6 +37,15 @@ pub struct PaymentLookup {
 }
 
 impl PaymentRecord {
+    /// The heights whose receipts could change this record.
+    fn find_undecided_heights(&self) -> Range<Height> {
+        match self.result.filter(|located| rank_result(&located.receipt) == (false, false)) {
+            None => 1..Height::MAX,
+            Some(hold) if hold.receipt.kind == TransactionKind::Hold as u8 => hold.height..Height::MAX,
+            Some(_) => 0..0,
+        }
+    }
+
     fn insert_receipt(&mut self, payment: PaymentId, release_id: TransactionId, located: LocatedReceipt) {
         let field = if located.receipt.get_decided_payment() == Some(payment) {
             &mut self.result
@@ -140,7 +150,9 @@ impl Ledger {
     /// The last release of a later hold with the reference of `release`, up to `height` and [`MAX_LATER_POSTINGS`].
     pub fn find_later_release(&self, release: LocatedReceipt, height: Height) -> Result<Option<LocatedReceipt>> {
         let (id, get_position) = (release.receipt.id, |located: &LocatedReceipt| (located.height, located.index));
-        let (first, _) = self.read_keys(&[build_id_range(&id)], release.height..height + 1, MAX_LATER_POSTINGS)?;
+        let heights = release.height..height + 1;
+        let (first, _) = self.read_keys(&[build_id_range(&id)], heights.clone(), MAX_LATER_POSTINGS)?;
+        check_searched(&self.take_unsearchable_heights(&mut self.list_readable_range(&heights)), heights)?;
         let receipts = first.receipts.into_iter().map(|(located, _)| located);
         let releases = receipts.filter(|located| located.receipt.id == id && located.height <= height);
         Ok(releases.max_by_key(get_position).filter(|last| get_position(last) > get_position(&release)))
@@ -165,6 +177,7 @@ impl Ledger {
     fn try_find_payments(&self, payments: &[PaymentId]) -> Result<Option<PaymentLookup>> {
         let (height, mut search) = (self.get_height(), PaymentSearch::new(payments));
         let mut readable = self.list_searchable_heights(height)?;
+        let skipped = self.take_unsearchable_heights(&mut readable);
         let Some(first) = self.read_first_receipts(&search.keys.ranges, &readable, FIRST_POSTING_COUNT)? else {
             return Ok(None);
         };
@@ -185,6 +198,7 @@ impl Ledger {
         if self.view.is_some() {
             readable.extend(self.apply_archived_receipts(payments, height, &mut records));
         }
+        records.iter().try_for_each(|record| check_searched(&skipped, record.find_undecided_heights()))?;
         let is_complete = !outcomes.contains(&OrderOutcome::Unsearched);
         let known_from = readable.get(&height).filter(|_| is_complete).map_or(height + 1, |heights| heights.start);
         Ok(Some(PaymentLookup { height, known_from, records }))

@@ -135,6 +135,12 @@ impl Shared {
     }
 }
 
+/// Fails with the highest of the `skipped` heights within `heights`, because a result may be in that block.
+pub(super) fn check_searched(skipped: &RangeSet<Height>, heights: Range<Height>) -> Result<()> {
+    let last = skipped.iter().rfind(|range| range.start.max(heights.start) < range.end.min(heights.end));
+    last.map_or(Ok(()), |range| Err(StorageError::BlockUnavailable { height: range.end.min(heights.end) - 1 }))
+}
+
 /// Maps any error but a write error to false.
 fn tolerate_failed_read(result: Result<bool>) -> Result<bool> {
     match result {
@@ -147,6 +153,16 @@ impl Ledger {
     pub(super) fn subtract_unreadable(&self, mut heights: RangeSet<Height>) -> RangeSet<Height> {
         self.shared.stores.blocks.get_coverage().unreadable.into_iter().for_each(|range| heights.remove(range));
         heights
+    }
+
+    /// Moves to its result those of `heights` that no search can read: no run covers them, and their block is unreadable.
+    pub(super) fn take_unsearchable_heights(&self, heights: &mut RangeSet<Height>) -> RangeSet<Height> {
+        let mut unsearchable = &self.shared.stores.blocks.get_coverage().unreadable & heights;
+        if !unsearchable.is_empty() {
+            unsearchable = self.shared.stores.index.subtract_indexed(unsearchable);
+            unsearchable.iter().for_each(|range| heights.remove(range.clone()));
+        }
+        unsearchable
     }
 
     /// Fails if a block of `heights`, or one of its batches, is listed as unreadable.
