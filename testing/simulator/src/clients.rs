@@ -65,6 +65,10 @@ impl Clients {
         let membership = &checker.get_tip_at(tip.height - 1).registry.membership;
         self.rule_version = tip.registry.membership.get_rule_version();
         self.created_ms = tip.time_ms.max(floor_ms.unwrap_or(0));
+        // F13: none of them can execute before the upgrade, which expires them.
+        if tip.registry.membership.restart.is_some() && self.rule_version < qledger_types::ORDER_RULE_VERSION {
+            self.pending.clear();
+        }
         let previous_floor_ms = std::mem::replace(&mut self.floor_ms, floor_ms);
         let (Some(floor_ms), Some(rules)) = (floor_ms, &membership.rules) else { return 0 };
         let get_created_ms = |pending: &Submission| pending.transaction.body.get_created_ms().unwrap_or(0);

@@ -34,8 +34,13 @@ pub enum BlockError {
     Header,
     #[error("the block after the base of an adopted restart manifest lacks that manifest")]
     MissingRestart,
-    #[error("the block that records a restart has a cut, expected no batches")]
+    #[error("the block has a cut, expected no batches in a restart's first block, or after it before rule version 4")]
     RestartCut,
+}
+
+/// F13: before rule version 4 no floor can void the earlier orders, so after a restart none executes until that version.
+pub fn excludes_batches(membership: &qledger_types::Membership) -> bool {
+    membership.restart.is_some() && membership.get_rule_version() < ORDER_RULE_VERSION
 }
 
 /// Returns the header for `body` on top of `parent`, and the registry of the following height.
@@ -91,7 +96,7 @@ pub fn build_header(
         return Err(BlockError::MissingRestart);
     }
     // Bodies execute before the floor rises (V39), so this block's could be orders that the restart must void (F13).
-    if body.records_restart() && !body.cut.is_empty() {
+    if (body.records_restart() || excludes_batches(&registry.membership)) && !body.cut.is_empty() {
         return Err(BlockError::RestartCut);
     }
     let mut penalties = update_penalties(registry, height, round);

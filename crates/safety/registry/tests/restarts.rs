@@ -134,6 +134,20 @@ fn first_block_has_no_batches_and_raises_the_floor_to_its_own_second() {
 }
 
 #[test]
+fn test_bug_3541_no_batch_follows_a_restart_before_rule_version_4() {
+    let chain = Chain::new(&DEFAULT_STAKES);
+    let cut = vec![LaneCut { lane: 0, tip: LaneTip { sequence: 1, ..LaneTip::EMPTY } }];
+    let (mut tip, body) = (chain.tip.clone(), Body { cut, ..Body::default() });
+    let restarted = chain.membership.with_restart(&chain.approve_restart(7, 0..4));
+    tip.height += 5;
+    for (version, expected_error) in [(3, Some(BlockError::RestartCut)), (4, None)] {
+        let rules = Some(Rules { version, ..Rules::default() });
+        tip.registry.membership = Membership { rules, ..restarted.clone() }.into();
+        assert_eq!(build_header(&tip, &chain.verifier, 0, tip.time_ms + 1, &body).err(), expected_error);
+    }
+}
+
+#[test]
 fn validators_cannot_certify_a_restart_without_the_operators() {
     let chain = Chain::new(&DEFAULT_STAKES);
     let unapproved = chain.approve_restart(7, 0..3);

@@ -139,6 +139,9 @@ impl Cuts {
         pending_parent: Option<&Registry>,
     ) -> Cut {
         let membership = view.context.get_membership();
+        if qledger_registry::excludes_batches(membership) {
+            return Cut { lanes: Vec::new(), is_full: false };
+        }
         let returns = self.return_ends_ms.iter().filter(|(_, end_ms)| view.context.now.monotonic_ms < **end_ms);
         // Without a third of the stake the chain was halted, and its whole backlog is due.
         let keep_minority = |lanes: BTreeSet<ValidatorId>| {
