@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use qledger_archive::{ArchiveConfig, BlockSource, StoredCheckpoint};
-use qledger_quorum::{verify_finality, verify_transition};
+use qledger_quorum::{verify_finality, verify_restart, verify_transition};
 use qledger_registry::{build_tip, check_block};
 use qledger_storage::{ArchivedBlock, Ledger, LedgerOptions, SEGMENT_HEIGHTS, Snapshot, StorageError};
 use qledger_sync::has_former_keys;
@@ -327,7 +327,7 @@ impl ArchiveReplay {
                 if manifest.incarnation > last.get_incarnation()
                     && let Some(membership) = epochs.get_membership(manifest.membership_epoch)
                     && !has_former_keys(membership, last)
-                    && self.has_first_block(&manifest, membership)?
+                    && self.has_first_block(&manifest, membership, None)?
                 {
                     self.add_manifest(manifest, head)?;
                 }
@@ -341,6 +341,10 @@ impl ArchiveReplay {
             let Some(next) = candidates.pop() else { return Ok(epochs) };
             let (height, value) = (next.certified.header.height, next.certified.certificate.value);
             if let Some(other) = candidates.iter().find(|other| other.certified.certificate.value != value) {
+                if let Some(index) = self.find_later_manifest(&stored_manifests, last)? {
+                    self.add_manifest(stored_manifests.remove(index), head)?;
+                    continue;
+                }
                 return Err(ArchiveConflict { height: height.min(other.certified.header.height) }.into());
             }
             // The ledger's own epoch cannot have ended below its head.
@@ -360,12 +364,34 @@ impl ArchiveReplay {
         Ok(())
     }
 
+    /// The index of one of `manifests` that has taken effect in a later epoch than `last`, in which the chain has forked.
+    /// No transition leads to that epoch yet, so the operators of `last` must have approved it (F6).
+    fn find_later_manifest(&mut self, manifests: &[RestartManifest], last: &Membership) -> Result<Option<usize>> {
+        for (index, manifest) in manifests.iter().enumerate() {
+            let mut transitions = self.source.list_transitions(manifest.membership_epoch)?.into_iter();
+            if manifest.incarnation > last.get_incarnation()
+                && let Some(next) = transitions.find(|next| next.membership.compute_hash() == manifest.membership_hash)
+                && self.has_first_block(manifest, &next.membership, Some(last))?
+            {
+                return Ok(Some(index));
+            }
+        }
+        Ok(None)
+    }
+
     /// Whether the store has a block that contains `manifest`, that `membership` certified, and that is not abandoned.
-    fn has_first_block(&mut self, manifest: &RestartManifest, membership: &Membership) -> Result<bool> {
+    /// The operators of `approver` must have approved it too.
+    fn has_first_block(
+        &mut self,
+        manifest: &RestartManifest,
+        membership: &Membership,
+        approver: Option<&Membership>,
+    ) -> Result<bool> {
         let verifier = &self.verifier;
         let blocks = self.source.list_blocks(manifest.get_first_height(), |copy| {
-            let operation = copy.finalized.block.body.operations.first();
-            matches!(operation, Some(Operation::Restart(restart)) if restart.manifest == *manifest)
+            let Some(Operation::Restart(restart)) = copy.finalized.block.body.operations.first() else { return false };
+            restart.manifest == *manifest
+                && approver.is_none_or(|approver| verify_restart(approver, verifier, restart).is_ok())
                 && is_block_certified(membership, verifier, &copy.finalized)
         })?;
         Ok(blocks.iter().any(|copy| !self.is_abandoned(&copy.finalized.build_certified_header())))

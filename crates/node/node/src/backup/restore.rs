@@ -175,7 +175,9 @@ fn open_last_state(config: &Config, options: LedgerOptions) -> Result<Arc<Ledger
     };
     let mut replay = ArchiveReplay::open(config, store, Arc::clone(&options.genesis))?;
     let last_height =
-        replay.find_last_height().context("cannot read archive_store; running this command again is safe")?;
+        qledger_archive::check_store_identity(store, &options.genesis.compute_chain_id(), &config.data_dir)
+            .and_then(|()| replay.find_last_height())
+            .context("cannot read archive_store; running this command again is safe")?;
     let ledger = replay.replay_store(&options)?.context(NO_STATE_MESSAGE)?;
     let height = ledger.get_height();
     if let Some(incarnation) = replay.find_discarding_incarnation(&ledger.get_head().tip) {
