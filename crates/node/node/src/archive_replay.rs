@@ -19,8 +19,9 @@ use qledger_types::{
 };
 
 use crate::Config;
-use crate::kept_branch::KeptBranch;
+use crate::kept_branch::{KeptBranch, trace_ancestors};
 use crate::restart::read_restart;
+use crate::state_sync::CONFIRMED_FILE_NAME;
 
 /// Up to this distance, blocks are preferred to a checkpoint: their hashes link them, and they leave no gap.
 const MAX_REPLAYED_HEIGHTS: u64 = 16_384;
@@ -229,7 +230,10 @@ impl ArchiveReplay {
             let epochs = self.load_epochs(ledger.as_deref())?;
             let has_child = ledger.is_some() && self.find_child(&tip)?.is_some();
             let min_height = tip.height + if has_child { MAX_REPLAYED_HEIGHTS } else { 1 };
-            let checkpoints = self.find_checkpoints(&epochs, &tip, min_height)?;
+            let mut checkpoints = self.find_checkpoints(&epochs, &tip, min_height)?;
+            if checkpoints.is_empty() && !has_child {
+                checkpoints = self.find_trusted_checkpoints(&epochs, &tip)?;
+            }
             match &ledger {
                 _ if !checkpoints.is_empty() => {
                     drop(ledger);
@@ -414,6 +418,32 @@ impl ArchiveReplay {
             ensure!(copies.iter().all(|copy| copy.get_head().tip == *first), ArchiveConflict { height });
             // Block times increase along a chain.
             ensure!(first.time_ms > tip.time_ms, ArchiveConflict { height: tip.height });
+            return Ok(copies);
+        }
+        Ok(Vec::new())
+    }
+
+    /// The certified copies of the lowest checkpoint that parent hashes link to the unreached trusted header. Records that
+    /// header as confirmed, because the ledger will lack its block.
+    fn find_trusted_checkpoints(&mut self, epochs: &Epochs, tip: &ChainTip) -> Result<Vec<StoredCheckpoint>> {
+        let unreached = self.trusted_header.filter(|trusted| trusted.height > tip.height);
+        let Some(trusted) = unreached.filter(|_| !self.is_tip_abandoned(tip)) else { return Ok(Vec::new()) };
+        for height in self.source.list_checkpoint_heights()? {
+            if height < trusted.height || self.damaged_checkpoints.contains(&height) {
+                continue;
+            }
+            let mut copies = self.source.list_checkpoints(height)?;
+            copies.retain(|copy| self.is_checkpoint_certified(epochs, copy));
+            let Some(first) = copies.first().map(|copy| Arc::clone(&copy.get_head().tip)) else { continue };
+            ensure!(copies.iter().all(|copy| copy.get_head().tip == first), ArchiveConflict { height });
+            ensure!(first.time_ms > tip.time_ms, ArchiveConflict { height: tip.height });
+            let ancestors = trace_ancestors(&mut self.source, (&*first).into(), trusted.height)?;
+            let block_hash = ancestors.get(&trusted.height).map(|ancestor| ancestor.value.block_hash);
+            let Some(block_hash) = block_hash.or((height == trusted.height).then_some(first.block_hash)) else { break };
+            ensure!(block_hash == trusted.block_hash, "archive_store conflicts with trusted_header {trusted}");
+            let path = self.data_dir.join(CONFIRMED_FILE_NAME);
+            qledger_files::write_atomically(&path, trusted.to_string().as_bytes())
+                .with_context(|| format!("cannot write {}", path.display()))?;
             return Ok(copies);
         }
         Ok(Vec::new())

@@ -18,6 +18,7 @@ use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
 
 pub use self::restart::supervise_ledger;
+pub use self::trust::CONFIRMED_FILE_NAME;
 use self::trust::{StartingPoint, confirm_stored_history, establish_trust};
 use crate::inbox::Input;
 use crate::node::Node;

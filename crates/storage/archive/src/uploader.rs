@@ -340,7 +340,10 @@ impl Uploader {
     /// fails instead, unless it has already pruned above `height`.
     fn is_backfill_abandoned(&mut self, ledger: &Ledger, height: Height) -> Result<bool> {
         let timeout = self.backfill_timeout.unwrap_or(BACKFILL_TIMEOUT);
-        if !ledger.is_height_unavailable(height) && !self.backfill_wait.has_stalled(ledger, height, timeout) {
+        // The store can supply the batches of a stored block too (AR14).
+        let is_unavailable = ledger.is_height_unavailable(height)
+            || self.backfill_timeout.is_some() && !self.is_recovering && ledger.has_unavailable_batch(height);
+        if !is_unavailable && !self.backfill_wait.has_stalled(ledger, height, timeout) {
             return Ok(false);
         }
         if self.backfill_timeout.is_none() && height >= self.archive.get_statistics().released_height {

@@ -190,9 +190,14 @@ fn open_last_state(config: &Config, options: LedgerOptions) -> Result<Arc<Ledger
     ensure!(
         replay.find_later_blocks(&ledger, last_height)? == LaterBlocks::None,
         "the restore ended at height {height}: archive_store reaches height {last_height}, but has no intact certified \
-         block {} and no later checkpoint. Use a later backup, repair the store, or start the node beside a peer that \
+         block {} and no later checkpoint{}. Use a later backup, repair the store, or start the node beside a peer that \
          has those blocks. It does not vote meanwhile",
-        height + 1
+        height + 1,
+        if config.trusted_header.is_some_and(|trusted| trusted.height > height) {
+            " that it links to trusted_header"
+        } else {
+            ""
+        }
     );
     if let Some(stored) = read_restart(&config.data_dir)? {
         ensure!(

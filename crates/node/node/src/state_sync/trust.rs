@@ -21,7 +21,7 @@ use crate::node::Node;
 use crate::restart::DiscardedHistory;
 
 /// The last `trusted_header` that the data directory was found to contain. Its block may be pruned since.
-const CONFIRMED_FILE_NAME: &str = "trusted-header";
+pub const CONFIRMED_FILE_NAME: &str = "trusted-header";
 /// Follows that header in the file once a restart may have discarded its block.
 const DISCARDED_SUFFIX: &str = " discarded";
 /// The height of a conflict that no `trusted_header` has resolved.

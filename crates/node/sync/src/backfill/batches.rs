@@ -80,6 +80,7 @@ impl<T: Transport> Backfill<T> {
             }
         }
         let stored_heights = self.fill_ranges(ranges, &mut unavailable_heights).await;
+        self.ledger.record_unavailable_batches(&heights, &unavailable_heights);
         if self.record_progress(!stored_heights.is_empty()) {
             unavailable_heights = heights;
         }

@@ -488,3 +488,17 @@ fn test_bug_3381_outdated_copy_of_the_store_gets_the_unreleased_uploads_again() 
     assert_eq!(list_objects(&fixture.get_directory()), expected_paths);
     assert_eq!(fixture.archive.get_statistics().error_count, 1);
 }
+
+#[test]
+fn test_bug_3546_upload_does_not_wait_for_batches_that_every_peer_lacks() {
+    let (node, config) = build_node();
+    let mut fixture = open_snapshot(node, ArchiveConfig { local_seconds: u64::MAX, ..config });
+    (1..=LAST_HEIGHT).rev().for_each(|height| fixture.ledger.insert_block(&CHAIN.get_block(height).finalized).unwrap());
+    wait_for_index(&fixture.ledger);
+    fixture.upload_history();
+    assert_eq!(fixture.archive.get_statistics().uploaded_height, 0);
+    let heights = Vec::from_iter(1..=LAST_HEIGHT);
+    fixture.ledger.record_unavailable_batches(&heights, &heights);
+    fixture.upload_history();
+    assert_eq!(fixture.archive.get_statistics().uploaded_height, LAST_HEIGHT);
+}

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use qledger_types::{Evidence, Height, Membership, ValidatorId};
+use rangemap::RangeSet;
 
 use super::{Ledger, Stores};
 use crate::directory::HISTORY_START_FILE;
@@ -44,6 +45,8 @@ pub(super) struct RequiredHistory {
     is_new: bool,
     /// The last heights of the gaps that no peer can fill.
     unavailable_heights: Mutex<BTreeSet<Height>>,
+    /// The blocks with a batch that every validator and connected peer lacked at the last request.
+    unavailable_batch_heights: Mutex<RangeSet<Height>>,
     /// The blocks in the required gaps at the start of the latest backfill pass.
     pub(super) unfetched_block_count: AtomicU64,
     evidence_scan: Mutex<EvidenceScan>,
@@ -63,6 +66,7 @@ impl RequiredHistory {
             start: Mutex::new((file, start)),
             is_new: stored.is_none(),
             unavailable_heights,
+            unavailable_batch_heights: Mutex::default(),
             unfetched_block_count,
             evidence_scan,
         })
@@ -138,6 +142,18 @@ impl Ledger {
     /// Replaces the set of missing heights that every validator and connected peer has reported as absent.
     pub fn set_unavailable_heights(&self, heights: BTreeSet<Height>) {
         *self.shared.required.unavailable_heights.lock() = heights;
+    }
+
+    /// Records that of the `requested` blocks, the `unavailable` ones lack a batch that no validator or connected peer has.
+    pub fn record_unavailable_batches(&self, requested: &[Height], unavailable: &[Height]) {
+        let mut heights = self.shared.required.unavailable_batch_heights.lock();
+        requested.iter().for_each(|&height| heights.remove(height..height + 1));
+        heights.extend(unavailable.iter().map(|&height| height..height + 1));
+    }
+
+    pub fn has_unavailable_batch(&self, height: Height) -> bool {
+        self.list_incomplete_heights().contains(&height)
+            && self.shared.required.unavailable_batch_heights.lock().contains(&height)
     }
 
     pub fn set_unfetched_block_count(&self, block_count: u64) {
