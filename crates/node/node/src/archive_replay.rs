@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use qledger_archive::{ArchiveConfig, BlockSource, StoredCheckpoint};
-use qledger_quorum::{verify_finality, verify_transition};
+use qledger_quorum::{verify_finality, verify_restart, verify_transition};
 use qledger_registry::{build_tip, check_block};
 use qledger_storage::{ArchivedBlock, Ledger, LedgerOptions, SEGMENT_HEIGHTS, Snapshot, StorageError};
 use qledger_sync::has_former_keys;
@@ -19,8 +19,9 @@ use qledger_types::{
 };
 
 use crate::Config;
-use crate::kept_branch::KeptBranch;
+use crate::kept_branch::{KeptBranch, trace_ancestors};
 use crate::restart::read_restart;
+use crate::state_sync::CONFIRMED_FILE_NAME;
 
 /// Up to this distance, blocks are preferred to a checkpoint: their hashes link them, and they leave no gap.
 const MAX_REPLAYED_HEIGHTS: u64 = 16_384;
@@ -222,10 +223,17 @@ impl ArchiveReplay {
         loop {
             let tip =
                 ledger.as_ref().map_or_else(|| self.genesis.build_tip().into(), |open| open.get_head().tip.clone());
+            if let Some(open) = &ledger {
+                let copies = self.source.list_ancestor_roots(tip.height)?;
+                copies.into_iter().try_for_each(|roots| open.import_ancestors(roots))?;
+            }
             let epochs = self.load_epochs(ledger.as_deref())?;
             let has_child = ledger.is_some() && self.find_child(&tip)?.is_some();
             let min_height = tip.height + if has_child { MAX_REPLAYED_HEIGHTS } else { 1 };
-            let checkpoints = self.find_checkpoints(&epochs, &tip, min_height)?;
+            let mut checkpoints = self.find_checkpoints(&epochs, &tip, min_height)?;
+            if checkpoints.is_empty() && !has_child {
+                checkpoints = self.find_trusted_checkpoints(&epochs, &tip)?;
+            }
             match &ledger {
                 _ if !checkpoints.is_empty() => {
                     drop(ledger);
@@ -323,7 +331,7 @@ impl ArchiveReplay {
                 if manifest.incarnation > last.get_incarnation()
                     && let Some(membership) = epochs.get_membership(manifest.membership_epoch)
                     && !has_former_keys(membership, last)
-                    && self.has_first_block(&manifest, membership)?
+                    && self.has_first_block(&manifest, membership, None)?
                 {
                     self.add_manifest(manifest, head)?;
                 }
@@ -337,6 +345,10 @@ impl ArchiveReplay {
             let Some(next) = candidates.pop() else { return Ok(epochs) };
             let (height, value) = (next.certified.header.height, next.certified.certificate.value);
             if let Some(other) = candidates.iter().find(|other| other.certified.certificate.value != value) {
+                if let Some(index) = self.find_later_manifest(&stored_manifests, last)? {
+                    self.add_manifest(stored_manifests.remove(index), head)?;
+                    continue;
+                }
                 return Err(ArchiveConflict { height: height.min(other.certified.header.height) }.into());
             }
             // The ledger's own epoch cannot have ended below its head.
@@ -356,12 +368,34 @@ impl ArchiveReplay {
         Ok(())
     }
 
+    /// The index of one of `manifests` that has taken effect in a later epoch than `last`, in which the chain has forked.
+    /// No transition leads to that epoch yet, so the operators of `last` must have approved it (F6).
+    fn find_later_manifest(&mut self, manifests: &[RestartManifest], last: &Membership) -> Result<Option<usize>> {
+        for (index, manifest) in manifests.iter().enumerate() {
+            let mut transitions = self.source.list_transitions(manifest.membership_epoch)?.into_iter();
+            if manifest.incarnation > last.get_incarnation()
+                && let Some(next) = transitions.find(|next| next.membership.compute_hash() == manifest.membership_hash)
+                && self.has_first_block(manifest, &next.membership, Some(last))?
+            {
+                return Ok(Some(index));
+            }
+        }
+        Ok(None)
+    }
+
     /// Whether the store has a block that contains `manifest`, that `membership` certified, and that is not abandoned.
-    fn has_first_block(&mut self, manifest: &RestartManifest, membership: &Membership) -> Result<bool> {
+    /// The operators of `approver` must have approved it too.
+    fn has_first_block(
+        &mut self,
+        manifest: &RestartManifest,
+        membership: &Membership,
+        approver: Option<&Membership>,
+    ) -> Result<bool> {
         let verifier = &self.verifier;
         let blocks = self.source.list_blocks(manifest.get_first_height(), |copy| {
-            let operation = copy.finalized.block.body.operations.first();
-            matches!(operation, Some(Operation::Restart(restart)) if restart.manifest == *manifest)
+            let Some(Operation::Restart(restart)) = copy.finalized.block.body.operations.first() else { return false };
+            restart.manifest == *manifest
+                && approver.is_none_or(|approver| verify_restart(approver, verifier, restart).is_ok())
                 && is_block_certified(membership, verifier, &copy.finalized)
         })?;
         Ok(blocks.iter().any(|copy| !self.is_abandoned(&copy.finalized.build_certified_header())))
@@ -384,6 +418,32 @@ impl ArchiveReplay {
             ensure!(copies.iter().all(|copy| copy.get_head().tip == *first), ArchiveConflict { height });
             // Block times increase along a chain.
             ensure!(first.time_ms > tip.time_ms, ArchiveConflict { height: tip.height });
+            return Ok(copies);
+        }
+        Ok(Vec::new())
+    }
+
+    /// The certified copies of the lowest checkpoint that parent hashes link to the unreached trusted header. Records that
+    /// header as confirmed, because the ledger will lack its block.
+    fn find_trusted_checkpoints(&mut self, epochs: &Epochs, tip: &ChainTip) -> Result<Vec<StoredCheckpoint>> {
+        let unreached = self.trusted_header.filter(|trusted| trusted.height > tip.height);
+        let Some(trusted) = unreached.filter(|_| !self.is_tip_abandoned(tip)) else { return Ok(Vec::new()) };
+        for height in self.source.list_checkpoint_heights()? {
+            if height < trusted.height || self.damaged_checkpoints.contains(&height) {
+                continue;
+            }
+            let mut copies = self.source.list_checkpoints(height)?;
+            copies.retain(|copy| self.is_checkpoint_certified(epochs, copy));
+            let Some(first) = copies.first().map(|copy| Arc::clone(&copy.get_head().tip)) else { continue };
+            ensure!(copies.iter().all(|copy| copy.get_head().tip == first), ArchiveConflict { height });
+            ensure!(first.time_ms > tip.time_ms, ArchiveConflict { height: tip.height });
+            let ancestors = trace_ancestors(&mut self.source, (&*first).into(), trusted.height)?;
+            let block_hash = ancestors.get(&trusted.height).map(|ancestor| ancestor.value.block_hash);
+            let Some(block_hash) = block_hash.or((height == trusted.height).then_some(first.block_hash)) else { break };
+            ensure!(block_hash == trusted.block_hash, "archive_store conflicts with trusted_header {trusted}");
+            let path = self.data_dir.join(CONFIRMED_FILE_NAME);
+            qledger_files::write_atomically(&path, trusted.to_string().as_bytes())
+                .with_context(|| format!("cannot write {}", path.display()))?;
             return Ok(copies);
         }
         Ok(Vec::new())
