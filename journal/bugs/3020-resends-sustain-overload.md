@@ -2,14 +2,14 @@
 
 A model tester found it on c2c08686. It still showed under version 4.
 
-**How it showed** (measured, one run each, on a busy machine). Four validators with a refill of 2,048/s and an empty pool get 940 payments/s from two SDK clients, and one validator pauses for 10 s.
+**How it showed** (measured, on a busy machine). Four validators with a refill of 2,048/s and an empty pool get 940 payments/s from two SDK clients, and one validator pauses for 10 s.
 
 | | Backlog 120 s later | Copies in blocks | Unknown outcomes in the last 10 s |
 |---|---|---|---|
 | Before | 265,400, growing | 83% | 9,200 of 9,200 |
 | After | 800 | 0% | 0 of 9,400 |
 
-After the fix the median call took under 1 s again 40 s after the pause. Until then 3,200 calls ended with an unknown outcome.
+After the fix the median call took under 1 s again 40 s after the pause. Until then 3,200 payments ended with an unknown outcome. A second run took 50 s, with 800 unknown outcomes.
 
 **Cause.** Admission guessed what the lanes still held, in three ways.
 
