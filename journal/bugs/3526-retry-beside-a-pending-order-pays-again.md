@@ -18,4 +18,4 @@ With a first order of half a lifetime, none was.
 
 A retry that repeats the creation time is not affected.
 
-**Test.** None. The case needs one specific block, which a test cannot select on real nodes without a race.
+**Test.** `test_retry_beside_pending_order.py`, an extended expected failure. It repeats the race, because a test cannot select the block.

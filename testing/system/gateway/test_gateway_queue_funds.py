@@ -86,3 +86,24 @@ def test_urgent_payment_after_a_quote_does_not_reject_the_other_banks_payment(ba
         answer = bank_a.gateway.wait_for_decision("a-1")
     with check_regression():
         assert answer["status"] == "settled", answer
+
+
+@pytest.mark.bug(3524)
+@mark_known_bug(3524, is_strict=True)
+@pytest.mark.extended("a correct gateway keeps the payment queued, so it waits for a timeout")
+def test_refused_leg_does_not_reject_the_accepted_payments(banks):
+    bank_a, bank_b = banks
+
+    def refuse_one_offer(views):
+        ids = [view["instruction"]["id"] for view in views]
+        return 200, [{"id": payment_id, "accepted": payment_id != "b-closed"} for payment_id in ids]
+
+    with run_webhook(refuse_one_offer) as url:
+        bank_a.gateway.config["webhooks"] = {"acceptance_url": url, "token_file": "webhook.token"}
+        start_gateways(*banks)
+        queue_payment(bank_b, bank_a, "b-1", "1100")
+        queue_payment(bank_b, bank_a, "b-closed", "2000")
+        queue_payment(bank_a, bank_b, "a-1", "3100")
+        bank_b.gateway.wait_for_decision("b-closed")
+        with check_regression():
+            assert not poll_until(lambda: get_stage(bank_a, "a-1") == "final", 60)

@@ -19,6 +19,7 @@ const MAX_OWNER_BATCHES: u64 = MAX_LANE_BATCHES as u64 / 2;
 const FORWARD_BACKLOG_BLOCKS: u64 = 2;
 /// More blocks without a waiting lane mean that it is blocked, not queued. See [`Lanes::find_queue_start_ms`].
 const MAX_OMISSION_COUNT: u64 = 8;
+const MIN_BLOCK_BATCH_COUNT: u64 = crate::MIN_TIMELY_LIMIT / MAX_BATCH_TRANSACTIONS as u64;
 /// An eviction walks the whole lane, outside any work budget.
 const EVICTION_INTERVAL_MS: u64 = 1000;
 /// Before a restart, the node may have prevoted stored batches at up to this many heights above its durable tip.
@@ -231,7 +232,7 @@ impl Lanes {
     /// When the next batch of `lane` arrived, unless blocks have stopped including that lane.
     pub fn find_queue_start_ms(&self, lane: ValidatorId) -> Option<u64> {
         // Lanes take turns if a block has fewer full batches than there are lanes.
-        let turn_count = self.get_active_count() / (crate::MIN_TIMELY_LIMIT / MAX_BATCH_TRANSACTIONS as u64);
+        let turn_count = self.get_active_count() / MIN_BLOCK_BATCH_COUNT;
         let lane = self.get_lane(lane)?;
         lane.get_next_arrival_ms().filter(|_| lane.omission_count <= MAX_OMISSION_COUNT.saturating_add(turn_count))
     }
