@@ -9,6 +9,6 @@ A model tester found it.
 **Fix.** The payer also signs it if exactly that order has settled. The order's key is used, so the cancel changes nothing.
 An index of credits by reference would also cover the rest, but costs every payment a random write.
 
-**What remains** (by reading). The payee stays pending if the payment was a leg, or if the payer has lost its journal too and derives another order.
+**What remains** (by reading). The payee stays pending if the payment was a leg, [if the payer has a new key](3622-restored-payee-after-a-key-rotation.md), or if the payer has lost its journal too and derives another order.
 
 **Test.** `test_restored_payee_settles_an_offer_that_comes_after_its_credit`. **Cost:** one signature for each settled payment that the payee asks about.

@@ -145,7 +145,7 @@ def check_payment(history: History, chain: Chain, payments: PaymentIndex, exchan
     else:
         is_omitted = consumption is not None and view["known_from"] <= consumption.height <= view["height"]
         is_correct = view["status"] == "unknown" and not is_omitted
-    if not is_correct or (view["known_from"] > 1 and not history.may_lack_history(exchange)):
+    if not is_correct or (view["known_from"] > 1 and not history.may_lack_result(exchange)):
         report.add_violation("payment_lookup", f"{exchange.describe()}: {view}, the chain has {consumption}")
     report.summary[f"payment_lookups_{view['status']}"] += 1
 

@@ -16,6 +16,7 @@ from qledger_model.version2.records import Receipt
 HISTORY_VERSION = 4
 MAX_HOST_CLOCK_OFFSET_MS = 100
 FRAME_HEADER = struct.Struct("<II")
+SEARCH_TIMEOUT_US = 2_000_000
 LIST_HEADER = struct.Struct("<4sHHQQ32s")
 RESULT_LIST_PATHS = (["transactions", "batch"], ["orders", "lookup"])
 
@@ -150,6 +151,10 @@ class History:
         return not self.has_fault_log or any(
             event.value == exchange.node and event.time_us < exchange.end_us for event in events
         )
+
+    def may_lack_result(self, exchange: Exchange) -> bool:
+        """Whether the node may lack history, or its search may have timed out, as during a pause."""
+        return exchange.end_us - exchange.start_us >= SEARCH_TIMEOUT_US or self.may_lack_history(exchange)
 
 
 def decode_receipt(row: np.void | Array) -> Receipt:

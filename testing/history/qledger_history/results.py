@@ -240,7 +240,7 @@ class ResultChecker:
         matches_chain &= (outcomes == Outcome.OTHER_BODY) | ((outcomes == Outcome.SETTLED) == is_settled)
         is_unknown = outcomes == Outcome.UNKNOWN
         for row in np.flatnonzero(is_unknown):
-            is_unknown[row] = not self._history.may_lack_history(answers[answer_rows[row]].exchange)
+            is_unknown[row] = not self._history.may_lack_result(answers[answer_rows[row]].exchange)
         return {
             "receipt": has_receipt & ~matches_chain,
             "finalized_read": has_receipt & (results["height"] > node_heights),

@@ -661,6 +661,17 @@ def test_unknown_needs_a_lost_disk(directory: Path, node: int, expected_checks: 
     assert set(check_history(history, 2).violation_counts) == expected_checks
 
 
+@pytest.mark.bug(3621)
+@pytest.mark.parametrize(("duration_us", "expected_checks"), [(2_000_000, set()), (1_999_999, {"unknown"})])
+def test_unknown_may_follow_the_timeout_of_a_search(
+    directory: Path, duration_us: int, expected_checks: set[str]
+) -> None:
+    history = load_history(directory)
+    append_result(history, Outcome.SETTLED, Outcome.UNKNOWN)
+    history.exchanges[-1].start_us = history.exchanges[-1].end_us - duration_us
+    assert set(check_history(history, 2).violation_counts) == expected_checks
+
+
 @pytest.mark.bug(1028)
 @pytest.mark.parametrize(
     ("overrides", "expected_checks"),

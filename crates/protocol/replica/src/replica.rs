@@ -376,6 +376,7 @@ impl Replica {
     }
 
     fn advance_execution(&mut self) {
+        self.execution.set_disputed(self.consensus.get_votes().get_disputed().is_some());
         if let Some(declaration) = self.execution.release_declaration(&self.context) {
             self.swap_primary(declaration, true);
         }

@@ -15,7 +15,9 @@ pub(super) struct Plan {
     /// The running executors match the membership, the declaration and the demand.
     pub is_current: bool,
     /// A round of the current height has failed although a block was prevoted.
-    pub has_failed_round: bool,
+    has_failed_round: bool,
+    /// The current height has a disputed block (C7).
+    pub is_disputed: bool,
     /// The cross-checks that did not count as warm in the latest step.
     lost_count: usize,
     /// Rounds lacked Q3, so at least this many cross-checks run.
@@ -28,7 +30,7 @@ pub(super) struct Plan {
 
 impl Plan {
     pub fn start_height(&mut self) {
-        (self.stalled_value, self.has_failed_round) = (None, false);
+        (self.stalled_value, self.has_failed_round, self.is_disputed) = (None, false, false);
         self.restarted.clear();
     }
 }
@@ -45,6 +47,10 @@ impl Execution {
                 outbox.push_report(Report::Diverged { height });
             }
         }
+    }
+
+    pub fn set_disputed(&mut self, is_disputed: bool) {
+        self.plan.is_disputed = is_disputed;
     }
 
     pub fn record_failed_round(&mut self) {

@@ -8,9 +8,10 @@ use crate::ExecutorState;
 use crate::context::Context;
 
 impl Execution {
-    /// Also true before the node reports a halt, so that a swap's target becomes healthy without delay.
+    /// Also true before the node reports a halt, so that a swap ends a dispute without delay. A round without a
+    /// dispute certificate may have failed only because of a delay.
     pub(super) fn is_halted(&self, context: &Context) -> bool {
-        self.plan.has_failed_round || context.is_halted()
+        self.plan.is_disputed || context.is_halted()
     }
 
     pub(super) fn is_healthy(&self, context: &Context, implementation: ImplementationId) -> bool {

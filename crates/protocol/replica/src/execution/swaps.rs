@@ -50,12 +50,9 @@ impl Execution {
         context: &Context,
         outbox: &mut Outbox,
         declaration: &Signed<Declaration>,
-        is_disputed: bool,
     ) -> bool {
         let target = declaration.implementation;
-        // A round without a dispute certificate may have failed only because of a delay.
-        let must_wait = !is_disputed
-            && !context.is_halted()
+        let must_wait = !self.is_halted(context)
             && self.get_primary().is_some_and(|primary| self.is_healthy(context, primary))
             && !self.is_healthy(context, target);
         if must_wait && matches!(self.executors.get_state(target), None | Some(ExecutorState::Contradicted)) {

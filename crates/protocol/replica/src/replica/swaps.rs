@@ -91,11 +91,10 @@ impl Replica {
         // A peer's repetitions must not cause a sync of the signing record each.
         let is_repetition = !is_local && self.execution.get_own_declaration(&self.context) == Some(&declaration);
         let is_usable = !self.execution.list_unusable(&self.context).contains(declaration.implementation);
-        let is_disputed = self.consensus.get_votes().get_disputed().is_some();
         if !is_repetition
             && is_usable
             && self.check_declaration(&declaration).is_ok()
-            && !self.execution.hold_declaration(&self.context, &mut self.outbox, &declaration, is_disputed)
+            && !self.execution.hold_declaration(&self.context, &mut self.outbox, &declaration)
         {
             self.request_swap(declaration);
         }

@@ -44,14 +44,15 @@ fn swap_requires_the_operator_signature() {
 
 #[test]
 fn test_bug_3431_swap_to_a_hung_target_waits_after_a_failed_round_without_a_dispute() {
-    for (failed_voters, expected_implementation) in [(&[0][..], 1), (&[0, 2, 3], 3)] {
+    // A target that has imported has still reproduced no certified result.
+    for (is_import_hung, failed_voters, expected) in [(true, &[0][..], 1), (false, &[0], 1), (true, &[0, 2, 3], 3)] {
         let mut fixture = Fixture::boot_validator(VALIDATOR, Options::default());
         let executors = fixture.take_effects(|effect| match effect {
             Effect::StartExecutor { executor, .. } => Some(executor).filter(|id| id.implementation == 1),
             _ => None,
         });
         fixture.deliver_event(Event::ExecutorCommitted { executor: executors[0], height: 0 });
-        fixture.is_import_hung = true;
+        fixture.is_import_hung = is_import_hung;
         fixture.complete_recovery();
         fixture.advance_time(1000);
         let block = build_empty_block(&fixture.tip, 2, fixture.now.unix_ms);
@@ -60,7 +61,7 @@ fn test_bug_3431_swap_to_a_hung_target_waits_after_a_failed_round_without_a_disp
         fixture.enter_round(3);
         let declaration = Declaration { validator: VALIDATOR, implementation: 3, sequence: 1 };
         fixture.deliver_event(Event::Swap(declaration.sign(&CHAIN_ID, &derive_operator_key(VALIDATOR))));
-        assert_eq!(fixture.get_status().implementation, Some(expected_implementation), "{failed_voters:?}");
+        assert_eq!(fixture.get_status().implementation, Some(expected), "{is_import_hung}, {failed_voters:?}");
     }
 }
 
