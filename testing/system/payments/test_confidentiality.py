@@ -331,6 +331,7 @@ def test_payee_reads_the_state_of_a_released_hold(
     view = network.member.get_payment_view(hold)
     assert (view.state, view.paid) == (state, paid) and view == network.operator.get_payment_view(hold)
     assert state in network.run_command(f"receipt {hold.id.hex()} --timeout=120", expected_status)
+    assert not paid or "6 paid" in network.run_command(f"receipt {release.id.hex()} --timeout=120")
 
 
 @pytest.mark.bug(1801)

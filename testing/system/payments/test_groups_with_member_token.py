@@ -13,8 +13,6 @@ from polling import SETUP_TIMEOUT_S, wait_for_value
 from qledger import Cancelled, Group, Leg, Mismatch, SecretKey, Settled
 
 TOKEN, TOKEN_NODES = secrets.token_hex(16), (1, 2)
-# The rows of legs.csv. The first sender is foreign.
-LEGS = [Leg(12, 11, 5), Leg(11, 12, 7)]
 EPOCH = datetime.fromtimestamp(0, UTC)
 
 
@@ -47,8 +45,8 @@ def sign_group(cluster: Cluster, order_options: str) -> None:
     run_as_operator(cluster, f"group sign group.json --legs=legs.csv {order_options} --key=1.key --key=2.key")
 
 
-@pytest.fixture(name="cluster")
-def provide_cluster() -> Iterator[Cluster]:
+@pytest.fixture(name="cluster", params=["12,11,5\n11,12,7", "11,12,7\n12,11,5"], ids=["foreign first", "own first"])
+def provide_cluster(request: pytest.FixtureRequest) -> Iterator[Cluster]:
     """Account 11 belongs to the token's member, and account 12 to member 2."""
     with Cluster("--members=2", account_count=10) as cluster:
         (tokens_path := cluster.directory / "tokens").write_text(f"bank {TOKEN} member=1\n")
@@ -60,7 +58,7 @@ def provide_cluster() -> Iterator[Cluster]:
             command_line = f"account open --from={member - 1} --member={member} --new-key={member}.key --json"
             assert json.loads(run_as_operator(cluster, command_line))["to"] == 10 + member
             run_as_operator(cluster, f"transfer --from=2 --to={10 + member} --amount=1000")
-        (cluster.directory / "legs.csv").write_text("from,to,amount\n12,11,5\n11,12,7\n")
+        (cluster.directory / "legs.csv").write_text(f"from,to,amount\n{request.param}\n")
         yield cluster
 
 
@@ -68,8 +66,10 @@ def submit_with_sdk(cluster: Cluster) -> set[type]:
     """Return the types of the legs' outcomes, for the member's token."""
     key_paths = [cluster.directory / f"{member}.key" for member in (1, 2)]
     order = json.loads((cluster.directory / "group.json").read_text())["legs"][0]
+    rows = (cluster.directory / "legs.csv").read_text().split()[1:]
+    legs = [Leg(sender, recipient, amount) for sender, recipient, amount in (map(int, row.split(",")) for row in rows)]
     group = Group(
-        bytes.fromhex(order["reference"]), LEGS, created_at=EPOCH + timedelta(milliseconds=order["created_ms"])
+        bytes.fromhex(order["reference"]), legs, created_at=EPOCH + timedelta(milliseconds=order["created_ms"])
     )
     client = create_client(cluster, TOKEN_NODES, token=TOKEN, timeout_s=SETUP_TIMEOUT_S)
     keys = dict(zip((11, 12), map(SecretKey.read_file, key_paths), strict=True))

@@ -169,6 +169,10 @@ pub struct ForeignUnits {
 }
 
 impl ForeignUnits {
+    pub fn is_empty(&self) -> bool {
+        self.forbidden.is_empty() && self.unverified.is_empty()
+    }
+
     /// The transactions about which the caller may learn nothing. It can look its own orders up (PR2), so one of them
     /// keeps its result. Its refusal is replaced, because that can depend on a foreign order.
     pub async fn list_forbidden(

@@ -18,7 +18,7 @@ use crate::context::Context;
 use crate::drain::Drain;
 use crate::error::{ApiError, ApiResult};
 use crate::fair_share::{Grant, RETRY_DELAY, RequestClass};
-use crate::lookup::{Lookup, SubmittedBody};
+use crate::lookup::{Lookup, SubmittedBody, check_recent_blocks};
 use crate::member::{Caller, Member};
 
 /// A paced request enters the lane this many signatures at a time, because later batches wait for their verification.
@@ -65,6 +65,11 @@ pub async fn admit_transactions(
         move || {
             let foreign_units =
                 owner.map(|owner| owner.select_foreign_units(&ledger, transactions.as_ref())).transpose()?;
+            // PR3: in the screening these errors depend on an order's outcome, which the caller may not learn.
+            if foreign_units.as_ref().is_some_and(|units| !units.is_empty()) {
+                context.node.is_fetching_history().then(|| check_recent_blocks(&ledger)).transpose()?;
+                ledger.get_local_ledger().check_recent_index()?;
+            }
             let (lookup, units) = screen_transactions(&context, &ledger, transactions.as_ref())?;
             Ok((lookup, build_slices(transactions.as_ref(), &units), units, foreign_units, transactions))
         }

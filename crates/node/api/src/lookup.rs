@@ -219,17 +219,8 @@ impl Lookup {
 
     /// Fails rather than omit a block of the last day that the node is about to fetch.
     fn find_local_settlements(&self, ledger: &Ledger, indexes: Vec<usize>) -> ApiResult<Vec<(usize, LocatedReceipt)>> {
-        if self.is_fetching_history
-            && !indexes.is_empty()
-            && let Some(gap) = ledger.get_local_ledger().find_recent_gap()?
-        {
-            let message = format!(
-                "the node is still fetching blocks {} to {}, so it cannot check whether the reference was paid under \
-                 another creation time; retry later, or ask another node",
-                gap.start(),
-                gap.end()
-            );
-            return Err(ApiError::new(ErrorCode::Overloaded, message));
+        if self.is_fetching_history && !indexes.is_empty() {
+            check_recent_blocks(ledger)?;
         }
         let mut found = self.find_reference_results(ledger.get_local_ledger(), indexes)?;
         found.retain(|(_, located)| located.receipt.is_settled() && !is_cancel(&located.receipt));
@@ -280,6 +271,18 @@ impl Lookup {
         found.sort_unstable_by_key(|(index, _)| *index);
         Ok(found)
     }
+}
+
+/// Fails if the ledger lacks a block of the last day that a peer may supply.
+pub fn check_recent_blocks(ledger: &Ledger) -> ApiResult<()> {
+    let Some(gap) = ledger.get_local_ledger().find_recent_gap()? else { return Ok(()) };
+    let message = format!(
+        "the node is still fetching blocks {} to {}, so it cannot check whether the reference was paid under another \
+         creation time; retry later, or ask another node",
+        gap.start(),
+        gap.end()
+    );
+    Err(ApiError::new(ErrorCode::Overloaded, message))
 }
 
 /// Whether the reference is a UUIDv7 of the order's second, so that the caller has not chosen the time.

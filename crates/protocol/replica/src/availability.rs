@@ -89,7 +89,9 @@ pub(crate) fn find_spare_error(replica: &Replica) -> Option<VotingError> {
     if replica.signer.is_block_guard_failing {
         return Some(VotingError::GuardFailure);
     }
-    replica.clock_check.is_clock_wrong(replica.context.now).then_some(VotingError::WrongClock)
+    // An observer's samples take slow finality for a fast clock, and a false error would prevent a failover.
+    let (now, margin_ms) = (replica.context.now, replica.context.settings.clock_tolerance_ms);
+    replica.clock_check.is_clock_wrong_beyond(now, margin_ms).then_some(VotingError::WrongClock)
 }
 
 /// What this node claims in its status messages. A closed round ends without any repair, so it does not count.

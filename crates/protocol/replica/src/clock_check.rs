@@ -45,19 +45,26 @@ impl ClockCheck {
         self.samples.truncate(MAX_SAMPLE_COUNT);
     }
 
-    fn count_accepted(&self, now: Now) -> usize {
+    fn count_accepted(&self, now: Now, margin_ms: u64) -> usize {
         let offset_ms = i128::from(now.unix_ms).saturating_sub(now.monotonic_ms.into());
-        self.samples.iter().filter(|offsets_ms| offsets_ms.contains(&offset_ms)).count()
+        let (min_ms, max_ms) = (offset_ms.saturating_sub(margin_ms.into()), offset_ms.saturating_add(margin_ms.into()));
+        self.samples.iter().filter(|offsets_ms| *offsets_ms.start() <= max_ms && min_ms <= *offsets_ms.end()).count()
     }
 
     /// A slow clock still accepts some blocks: those with the lowest possible time.
     pub fn is_clock_wrong(&self, now: Now) -> bool {
-        self.samples.len() >= MIN_SAMPLE_COUNT && self.count_accepted(now).saturating_mul(3) < self.samples.len()
+        self.is_clock_wrong_beyond(now, 0)
+    }
+
+    /// Whether the clock misses most samples by more than `margin_ms`.
+    pub fn is_clock_wrong_beyond(&self, now: Now, margin_ms: u64) -> bool {
+        self.samples.len() >= MIN_SAMPLE_COUNT
+            && self.count_accepted(now, margin_ms).saturating_mul(3) < self.samples.len()
     }
 
     /// Unlike the negation of [`Self::is_clock_wrong`], it is false without samples.
     pub fn is_clock_confirmed(&self, now: Now) -> bool {
-        self.count_accepted(now) >= MIN_CONFIRMING_SAMPLE_COUNT && !self.is_clock_wrong(now)
+        self.count_accepted(now, 0) >= MIN_CONFIRMING_SAMPLE_COUNT && !self.is_clock_wrong(now)
     }
 }
 
@@ -105,6 +112,14 @@ mod tests {
             assert!(!check.is_clock_confirmed(Now { unix_ms: 60_000, ..now }));
             check.record_sample(-1000..=1000);
         }
+    }
+
+    #[test]
+    fn test_bug_3640_margin_covers_slow_finality() {
+        let mut check = ClockCheck::default();
+        (0..10).for_each(|_| check.record_sample(60_000..=62_000));
+        let is_wrong = |unix_ms| check.is_clock_wrong_beyond(Now { unix_ms, monotonic_ms: 0 }, 10_000);
+        assert_eq!([49_999, 50_000, 72_000, 72_001].map(is_wrong), [true, false, false, true]);
     }
 
     #[test]

@@ -201,12 +201,13 @@ impl Harness {
         let deadline = std::time::Instant::now() + Duration::from_secs(30);
         let answer = loop {
             match self.runtime.block_on(client.submit_batch(&chain_id, &transactions, Duration::ZERO)) {
-                // A node that rebuilds its index after a crash answers `overloaded`.
+                // After a crash or a state sync, a node first indexes or fetches the last day.
                 Err(error)
-                    if matches!(
-                        error.get_code(),
-                        Some(qledger_schema::ErrorCode::RateLimited | qledger_schema::ErrorCode::Overloaded)
-                    ) && std::time::Instant::now() < deadline =>
+                    if (error.get_code() == Some(qledger_schema::ErrorCode::RateLimited)
+                        || ["are not indexed yet", "still fetching blocks"]
+                            .iter()
+                            .any(|text| error.to_string().contains(text)))
+                        && std::time::Instant::now() < deadline =>
                 {
                     std::thread::sleep(error.get_retry_after())
                 }

@@ -9,7 +9,9 @@ use qledger_schema::{
     BinaryHeader, Outcome, PaymentView, Refusal, StreamCursor, SubmissionResult, TransactionRequest,
     decode_own_receipts, decode_proofs, encode_own_receipts, encode_records,
 };
-use qledger_types::{AccountId, Action, Genesis, Member, OrderId, Rules, TransactionBody, sign_bulk};
+use qledger_types::{
+    AccountId, Action, Genesis, Member, OrderId, Reference, Rules, Signature, Transaction, TransactionBody, sign_bulk,
+};
 
 use crate::fixture::{
     INITIAL_BALANCE, LONG_WAIT, TestNode, build_http_client, build_rules, compute_created_ms, derive_key,
@@ -29,10 +31,15 @@ async fn start_node() -> (Arc<TestNode>, RawClient) {
             [(OWN, 4, 5), (5, 6, 1), (4, OWN, 7)].map(|(from, to, amount)| node.sign_transfer(from, to, amount));
         node.finalize_block(&transfers, Vec::new()).await;
     }
+    let api = RawClient::new(&serve_with_token(&node).await, &ConnectionOptions::default()).unwrap();
+    (node, api)
+}
+
+/// Returns the URL.
+async fn serve_with_token(node: &Arc<TestNode>) -> String {
     let path = node.directory.path().join("tokens");
     std::fs::write(&path, format!("bank {TOKEN}\n")).unwrap();
-    let address = node.start_server(ApiConfig { tokens_file: Some(path), ..ApiConfig::default() }).await;
-    (node, RawClient::new(&format!("http://{address}"), &ConnectionOptions::default()).unwrap())
+    format!("http://{}", node.start_server(ApiConfig { tokens_file: Some(path), ..ApiConfig::default() }).await)
 }
 
 fn build_client(node: &TestNode, nodes: &[&RawClient], timeout: std::time::Duration) -> Client {
@@ -163,5 +170,28 @@ async fn test_bug_3450_foreign_order_shows_only_a_readable_payment_of_its_refere
         assert_eq!(evidence.other_receipt.is_some(), recipient == OWN);
         let status = api.submit_transaction(&request, false, LONG_WAIT).await.unwrap();
         assert_eq!(status.view, Some(PaymentView::new(&status.receipt.unwrap(), None)));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn test_bug_3630_fetching_node_shows_no_outcome_of_a_foreign_order() {
+    let (source, _) = start_node().await;
+    let sign_foreign = |reference| {
+        let order = OrderId { from: 5, reference: Reference([reference; 16]), created_ms: compute_created_ms(900) };
+        Transaction {
+            signature: Signature([0; 64]),
+            ..source.sign_order(order, &derive_key(5), Action::Transfer { to: 6, amount: 1 })
+        }
+    };
+    let executed = sign_foreign(1).body.sign(&source.chain_id, &derive_key(5));
+    source.finalize_block(&[executed], Vec::new()).await;
+    let node = TestNode::from_snapshot(&source);
+    node.ledger.insert_block(&source.ledger.get_block(3).unwrap().unwrap()).unwrap();
+    node.is_fetching_history.store(true, Ordering::SeqCst);
+    let options = ConnectionOptions { token: Some(TOKEN.into()), ..ConnectionOptions::default() };
+    let api = RawClient::new(&serve_with_token(&node).await, &options).unwrap();
+    for reference in [1, 2] {
+        let result = api.submit_batch(&node.chain_id, &[sign_foreign(reference)], std::time::Duration::ZERO).await;
+        assert_eq!(crate::fixture::get_code(result), qledger_schema::ErrorCode::Overloaded);
     }
 }

@@ -82,7 +82,7 @@ impl BlockChecker {
     }
 
     /// A node with a remote signer runs `guard_program` for nothing else, and a spare executes no block. So such a node
-    /// starts the guard in advance, and its readiness covers it.
+    /// starts the guard in advance, and its readiness covers it. After the first block, a start must not end a failure.
     fn prepare_blocks(&self, candidates: &Receiver<Arc<Candidate>>) {
         loop {
             if self.node.remote_signer.is_some()
@@ -93,7 +93,7 @@ impl BlockChecker {
                 tracing::error!(reason = format!("{error:#}"), "the block guard failed");
             }
             match candidates.recv_timeout(START_INTERVAL) {
-                Ok(candidate) => self.prepare_block(&candidate),
+                Ok(first) => return [first].into_iter().chain(candidates).for_each(|next| self.prepare_block(&next)),
                 Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => return,
             }
