@@ -119,3 +119,8 @@ Before it, a run of the Python tests on 11 overloaded cores failed only `long-ha
 
 CI then failed one of 3,355 tests, while the host took 28% of the CPU time: [bug 3400](bugs/3400-probes-overload-a-slow-node.md). No injected stall had shown it, because stopping all processes together keeps their relative speeds.
 So the [heavy and timed](uneven-stalls-heavy.md) and the [light and Rust](uneven-stalls-light.md) tests ran with stalls that stop each process independently. That found two more product bugs and 14 races in tests, and repeated runs still found new ones.
+
+## The failure after that
+
+A cold and a warm run had no failed test, and CI then failed one: [bug 3610](bugs/3610-checker-lacks-the-refusal-of-a-used-reference.md), a correct answer that the history checker did not know. It took no stall, and showed in 3 of 18 plain runs.
+So the tests were repeated instead of stalled, on a machine that builds overloaded. The 114 chaos and history cases passed five times, and the light group once. A review of the checker found one more gap, [bug 3621](bugs/3621-checker-rejects-a-timed-out-search.md).

@@ -8,4 +8,4 @@ A model tester found it in the fix of [bug 3521](3521-restored-payee-stays-pendi
 
 **Possible fix,** not tried. Compare the order's key instead. The journal's receipt lacks the reference, which a fence may have changed, so that needs a new field or a read from a node.
 
-**Test.** None.
+**Test.** `test_restored_payee_settles_an_offer_after_a_rotation_of_the_payers_key`, an extended expected failure.

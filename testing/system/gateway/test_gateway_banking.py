@@ -19,7 +19,8 @@ from gateway_process import (
     run_webhook,
     start_gateways,
 )
-from polling import wait_for_value
+from polling import poll_until, wait_for_value
+from regression import check_regression, mark_known_bug
 
 
 @pytest.fixture(scope="module", name="devnet")
@@ -146,6 +147,28 @@ def test_restored_payee_settles_an_offer_that_comes_after_its_credit(banks, tmp_
     assert send_offer(payer, payee, payment)["accepted"]
     incoming = payee.gateway.wait_for_incoming(payer.bic, "pay-1")["status"]
     assert (incoming["status"], incoming["receipt"]) == ("settled", status["receipt"])
+
+
+@pytest.mark.bug(3622)
+@mark_known_bug(3622, is_strict=True)
+@pytest.mark.extended("waits for a result that never comes")
+def test_restored_payee_settles_an_offer_after_a_rotation_of_the_payers_key(banks, tmp_path):
+    payer, payee = banks
+    start_gateways(*banks)
+    payee.gateway.copy_journal(tmp_path / "backup")
+    payer.gateway.send_payment(payment := payer.build_payment(payee, "pay-1"))
+    run_qledger("key", "generate", payer.directory / "next.key")
+    keys = "--key", payer.directory / "account.key", "--new-key", payer.directory / "next.key"
+    run_qledger("account", "rotate-key", payer.account, *keys, "--devnet", payer.devnet.directory)
+    payer.gateway.config["accounts"][0]["key"] = "next.key"
+    payer.gateway.restart_process()
+    payee.gateway.restore_backup(tmp_path / "backup")
+    payee.gateway.restart_process()
+    wait_for_value(lambda: '"12.50"' in payee.gateway.http.get("/v1/accounts/EUR/entries").text)
+    assert send_offer(payer, payee, payment)["accepted"]
+    path = f"/v1/incoming-payments/{payer.bic}/pay-1"
+    with check_regression():
+        assert poll_until(lambda: payee.gateway.http.get(path).json()["status"]["status"] == "settled", 30)
 
 
 def test_payee_detects_a_transfer_that_commits_to_another_salt(banks):
