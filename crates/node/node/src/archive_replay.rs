@@ -424,9 +424,9 @@ impl ArchiveReplay {
     }
 
     /// The certified copies of the lowest checkpoint that parent hashes link to the unreached trusted header. Records that
-    /// header as confirmed, because the ledger will lack its block.
+    /// header as confirmed, because the ledger will lack its block. Empty above the genesis: `tip` may be of another branch.
     fn find_trusted_checkpoints(&mut self, epochs: &Epochs, tip: &ChainTip) -> Result<Vec<StoredCheckpoint>> {
-        let unreached = self.trusted_header.filter(|trusted| trusted.height > tip.height);
+        let unreached = self.trusted_header.filter(|trusted| tip.height == 0 && trusted.height > 0);
         let Some(trusted) = unreached.filter(|_| !self.is_tip_abandoned(tip)) else { return Ok(Vec::new()) };
         for height in self.source.list_checkpoint_heights()? {
             if height < trusted.height || self.damaged_checkpoints.contains(&height) {

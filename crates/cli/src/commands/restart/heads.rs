@@ -118,6 +118,19 @@ impl<'a> Collector<'a> {
         errors
     }
 
+    /// Adds the base of each adopted manifest that no head continues, because its holder may be lost. A manifest is
+    /// unverified here, so it only adds a head. Returns whether there is such a manifest.
+    pub fn add_adopted_bases(&mut self) -> bool {
+        let incarnation = self.heads.iter().map(|head| head.incarnation).max().unwrap_or(0);
+        let manifests = self.views.iter().filter_map(|view| Some(&view.notice.as_ref()?.approved.manifest));
+        let pending = manifests.filter(|manifest| manifest.incarnation > incarnation);
+        let bases = BTreeSet::from_iter(pending.map(|manifest| manifest.base));
+        for base in &bases {
+            self.add_head(incarnation, *base, "the base of an adopted manifest");
+        }
+        !bases.is_empty()
+    }
+
     /// Adds the heads of an archive store, a data directory or backups that no restart of `manifests` has discarded.
     /// Returns the damaged objects that may hide higher ones.
     pub fn add_path(&mut self, path: &Path, manifests: &[RestartManifest]) -> Result<Vec<String>> {

@@ -80,7 +80,13 @@ pub fn propose_manifest(arguments: &Arguments) -> Result<()> {
     errors.iter().for_each(|error| print_progress!("warning: {error:#}"));
     let highest = collector.heads.iter().filter(|head| head.membership.is_some());
     let highest = highest.max_by_key(|head| (head.incarnation, head.id)).context("no listed node gave a head")?;
-    let manifests = highest.manifests.clone();
+    let (manifests, is_genesis) = (highest.manifests.clone(), highest.id.height == 0);
+    let has_adopted_base = collector.add_adopted_bases();
+    // The emptied holder of a lost base reports the genesis.
+    ensure!(
+        !(is_genesis && has_adopted_base) || errors.is_empty(),
+        "no listed node gave a head above the genesis, and those without a head may store blocks, so no manifest was written"
+    );
     for path in &arguments.sources {
         let name = path.display();
         let damaged_names =

@@ -143,7 +143,10 @@ pub async fn establish_trust(node: &Arc<Node>, mut ledger: Option<Arc<Ledger>>) 
         let head_time_ms = ledger.as_ref().map_or(0, |ledger| ledger.get_head().tip.time_ms);
         let is_usable =
             |header: &Header| is_exempt || selected.is_none() || is_recent(node, header.time_ms.max(head_time_ms));
-        let waiting_ledger = ledger.as_ref().filter(|_| is_restarting).map(Arc::downgrade).unwrap_or_default();
+        // A manifest that continued a ledger below the last stored block would discard final blocks.
+        let stored_height = if is_restarting { read_newest_header(node)?.map_or(0, |header| header.height) } else { 0 };
+        let waiting_ledger = ledger.as_ref().filter(|ledger| is_restarting && ledger.get_height() >= stored_height);
+        let waiting_ledger = waiting_ledger.map(Arc::downgrade).unwrap_or_default();
         let publish_ledger = async {
             tokio::time::sleep(WARNING_INTERVAL).await;
             *node.waiting_ledger.lock() = waiting_ledger;
