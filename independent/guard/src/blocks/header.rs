@@ -56,6 +56,12 @@ impl<'a> Parent<'a> {
         let height = self.id.height.checked_add(1).ok_or_else(|| error!("the height overflows"))?;
         ensure!(time_ms > self.time_ms, "M2: time_ms {time_ms} does not exceed the parent's {}", self.time_ms);
         self.check_body_limits(body)?;
+        ensure!(
+            body.cut.is_empty() || membership.restart.is_none() || membership.get_rule_version() >= 4,
+            "F13: the cut must be empty after a restart until rule version 4, but has {} lanes under version {}",
+            body.cut.len(),
+            membership.get_rule_version()
+        );
 
         let progress = self.advance_lane_tips(&body.cut)?;
         let mut update =
