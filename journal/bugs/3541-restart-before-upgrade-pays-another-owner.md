@@ -12,3 +12,5 @@ Dropping the batches at the restart was the alternative. A node that the manifes
 **Cost.** A rule of the unreleased protocol changes. Transactions that were pending at such a restart never execute, and the simulator no longer expects their receipts.
 
 **Test.** `test_bug_3541_*` in `crates/safety/registry/tests/restarts.rs`.
+
+**The guard** got the same rule from the specification, by another model. Its differential test had failed on the merged tree, and now also gives both a block with such a cut.

@@ -87,7 +87,14 @@ fn build_bulk_step(chain: &Chain, note: &str, rows_by_batch: &[&[(u8, bool)]], i
         batches.push(batch);
     }
     let body = Body { cut: vec![LaneCut { lane, tip }], operations: Vec::new(), transaction_count: None };
-    let (header, _) = build_header(parent, &*chain.verifier, 0, parent.time_ms + 1, &body).expect("the body is valid");
+    // The registry derives no header for a cut that F13 excludes.
+    let empty = Body { cut: Vec::new(), ..body.clone() };
+    let (header, mut registry) =
+        build_header(parent, &*chain.verifier, 0, parent.time_ms + 1, &empty).expect("an empty body is valid");
+    registry.progress.lane_tips[usize::from(lane)] = tip;
+    let header =
+        Header { body_hash: body.compute_hash(), next_progress_hash: registry.progress.compute_hash(), ..header };
+    let is_approved = is_approved && !qledger_registry::excludes_batches(&parent.registry.membership);
     build_step(note.into(), CHECK_BLOCK, encode_block(chain, &Block { header, body }, &batches), is_approved)
 }
 

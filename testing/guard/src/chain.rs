@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use qledger_registry::{build_header, build_tip};
+use qledger_registry::{build_header, build_tip, excludes_batches};
 use qledger_types::testing::build_genesis;
 use qledger_types::*;
 use rand::rngs::StdRng;
@@ -164,7 +164,8 @@ impl Chain {
     /// A valid next block, and the random operations that were invalid in it.
     pub fn draw_candidate(&mut self, operation_count: usize) -> (Candidate, Vec<Operation>) {
         let parent = self.get_link().tip.clone();
-        let (cut, batches) = if self.restart.is_some() { Default::default() } else { self.draw_batches() };
+        let has_no_batches = self.restart.is_some() || excludes_batches(&parent.registry.membership);
+        let (cut, batches) = if has_no_batches { Default::default() } else { self.draw_batches() };
         let count = batches.iter().map(|batch| batch.get_header().transaction_count).sum();
         let transaction_count = (parent.registry.has_consensus_version_2() && !self.draw_one_in(8)).then_some(count);
         let operations =

@@ -402,8 +402,8 @@ async fn test_bug_3453_cancel_has_no_result_while_its_reference_cannot_be_search
 async fn test_bug_3611_refusal_of_a_repeat_names_a_height_that_holds_the_settlement() {
     let node = TestNode::new();
     let api = node.serve_api().await;
-    // The other orders lengthen the time between the node's reads.
-    let build_other = |index: u128| OrderId { reference: Reference(index.to_le_bytes()), ..build_order(0, 900) };
+    // The other orders lengthen the time between the node's reads. They are too early, and so build no backlog.
+    let build_other = |index: u128| OrderId { reference: Reference(index.to_le_bytes()), ..build_order(0, 100_000) };
     let mut batch = Vec::from_iter((1..=2000).map(|index| sign_transfer(&node, build_other(index))));
     for reference in 1..=100 {
         let height = Height::from(reference);
