@@ -13,6 +13,7 @@ from typing import Any, NamedTuple
 from api_node import encode_batch
 from cluster import Cluster
 from devnet_keys import GenesisAccountKey
+from lag_refusals import repeat_while_refused
 from polling import wait_for_value
 from qledger import (
     Action,
@@ -115,10 +116,14 @@ def store_signed_transfer(cluster: Cluster, command_line: str, url: str) -> Path
 def submit_transactions(
     cluster: Cluster, index: int, transactions: Sequence[Transaction], wait_ms: int = 0
 ) -> list[SubmissionResult]:
-    """Send one request. After an HTTP error, each outcome names its status."""
+    """Send one request, and repeat it only while the index lags. After an HTTP error, each outcome names its status."""
     path = f"/v1/transactions/batch?wait_ms={wait_ms}"
     request = encode_batch(transactions[0].chain_id, [transaction.data for transaction in transactions])
-    status, body = cluster.send_request(index, path, request)
+    # That refusal precedes the admission, and can follow any burst of blocks.
+    status, body = repeat_while_refused(
+        lambda: cluster.send_request(index, path, request),
+        lambda response: response.status == 503 and b"are not indexed yet" in response.body,
+    )
     if status != 200:
         return [SubmissionResult(f"HTTP {status}", 0)] * len(transactions)
     rows = struct.iter_unpack("<B7xQ", body[56 : 56 + 16 * len(transactions)])

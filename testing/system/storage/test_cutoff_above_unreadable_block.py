@@ -1,5 +1,7 @@
 """A cut-off needs only the blocks above its height, so an unreadable block below it must not fail the request."""
 
+import signal
+
 import pytest
 
 from cluster import Cluster
@@ -19,10 +21,14 @@ def test_past_balance_above_an_unreadable_block_is_served() -> None:
         cluster.wait_for_pruning(old_height, 0, 1, 2)
         path = f"/v1/accounts/5/balance?height={settle_transactions(cluster, 0, sender.sign_transfers(10)) - 1}"
         expected = cluster.wait_for_json(3, path)
+        # The chain halts during the restart. Otherwise the peers can prune blocks that node 3 needs for the answer.
+        cluster.signal_processes(signal.SIGSTOP, 0)
         cluster.stop_processes(3)
         batch_path = cluster.get_data_directory(3) / "batches/000000000000.log"
         environment = build_bad_sector_environment(cluster.directory, batch_path, 8192)
         cluster.start_nodes(3, environment=environment)
+        cluster.wait_for_height(1, 3)
+        cluster.signal_processes(signal.SIGCONT, 0)
         cluster.wait_until_voting(3)
 
         wait_for_value(lambda: cluster.get_json(3, path) == expected)

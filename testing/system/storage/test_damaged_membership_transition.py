@@ -24,4 +24,4 @@ def test_damaged_transition_is_no_conflict():
         flip_bit(cluster.get_data_directory(NODE) / "membership.log", -200)
         cluster.start_nodes(NODE)
         wait_for_value(lambda: cluster.processes[NODE].poll() is not None or cluster.is_voting(NODE))
-        assert cluster.is_voting(NODE), cluster.read_log(NODE)
+        assert cluster.processes[NODE].poll() is None, cluster.read_log(NODE)

@@ -423,6 +423,19 @@ impl TestNode {
         };
         self.queue_block(Body { cut, operations, transaction_count: None }, time_ms, outputs, state_root);
         self.ledger.subscribe_height().wait_for(|published| *published >= height).await.unwrap();
+        self.limit_index_lag();
+    }
+
+    /// Blocks on a tmpfs can outpace the indexer, and a node with over 32 unindexed heights answers `overloaded`.
+    /// It blocks the thread, because the test may have frozen tokio's clock.
+    fn limit_index_lag(&self) {
+        const MAX_UNINDEXED_COUNT: u64 = 16;
+        const INDEX_TIMEOUT: Duration = Duration::from_secs(120);
+        let start_time = std::time::Instant::now();
+        while self.ledger.get_statistics().unindexed_height_count > MAX_UNINDEXED_COUNT {
+            assert!(start_time.elapsed() < INDEX_TIMEOUT, "the index still lags after {INDEX_TIMEOUT:?}");
+            std::thread::sleep(Duration::from_millis(1));
+        }
     }
 
     pub fn compute_next_time_ms(&self) -> u64 {
