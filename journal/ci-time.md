@@ -124,3 +124,6 @@ So the [heavy and timed](uneven-stalls-heavy.md) and the [light and Rust](uneven
 
 A cold and a warm run had no failed test, and CI then failed one: [bug 3610](bugs/3610-checker-lacks-the-refusal-of-a-used-reference.md), a correct answer that the history checker did not know. It took no stall, and showed in 3 of 18 plain runs.
 So the tests were repeated instead of stalled, on a machine that builds overloaded. The 114 chaos and history cases passed five times, and the light group once. A review of the checker found one more gap, [bug 3621](bugs/3621-checker-rejects-a-timed-out-search.md).
+
+Readiness and submissions now also fail while over 32 heights are unindexed, which a burst of short blocks can cause. A model found the resulting races by reading. So the API's fixture waits for its indexer,
+the harness repeats a submission after that one refusal, and four tests no longer read readiness a second time, or only once. `test_cutoff_above_unreadable_block.py` halts the chain while its node restarts, so that the peers prune nothing that it needs.

@@ -47,7 +47,7 @@ def test_node_without_the_history_admits_new_orders():
         cluster.wait_for_pruning(128, *cluster.indexes)
         replace_disk(cluster, 3)
         assert poll_until(lambda: settle_new_order(cluster), 90)
-        assert cluster.is_ready(3)
+        wait_for_value(lambda: cluster.is_ready(3))
 
 
 @pytest.mark.bug(934)

@@ -27,6 +27,6 @@ def test_validator_catches_up_after_an_outage_within_the_abandoned_heights():
         cluster.stop_processes(3)
         cluster.wait_for_pruning(stop_height + 400, 0, 1, 2)
         cluster.start_nodes(3)
-        poll_until(lambda: cluster.is_voting(3) or cluster.processes[3].poll() is not None, 60)
+        has_ended = poll_until(lambda: cluster.is_voting(3) or cluster.processes[3].poll() is not None, 60)
         with check_regression():
-            assert cluster.is_voting(3), cluster.read_log(3).splitlines()[-1]
+            assert has_ended and cluster.processes[3].poll() is None, cluster.read_log(3).splitlines()[-1]
