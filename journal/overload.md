@@ -97,3 +97,12 @@ The second row is built. Its smaller batches and groups cost CPU time between 30
 
 - A lower priority for index merges and the scrub. They are paced already, and share locks with the commit.
 - One mechanism for D5 and pacing. Pacing still needs the table of neighbours, because a submission does not name its member.
+
+## The cost of the fixes of bugs 3020 to 3024
+
+Measured alternately, three times each, on an idle machine with 32 cores: `benchmarks/run_local.py rate=100000,seconds=20,unique=1,accounts=1000000`. The later commit also has the other fixes since the earlier one.
+
+| Commit | p99, ms | CPU per transfer, µs |
+|---|---|---|
+| 6be33500 | 930, 922, 935 | 15.9, 15.8, 16.8 |
+| d62f32a3 | 918, 484, 929 | 15.8, 16.2, 16.6 |

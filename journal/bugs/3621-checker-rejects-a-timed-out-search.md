@@ -8,4 +8,4 @@ A model reviewer found it when it looked for [other gaps like bug 3610](../revie
 
 **Fix,** as the reviewer proposed it. The checker also accepts it in an exchange of at least 2 s. Every order still needs a final outcome. It does not check the JSON answer's reason, which the reviewer also proposed.
 
-**Test.** `test_unknown_may_follow_the_timeout_of_a_search`. **Cost:** a false `unknown` in such a long exchange now passes.
+**Test.** `test_unknown_may_follow_the_timeout_of_a_search`. **Cost:** a false `unknown` in such a long exchange now passes. Most submissions wait for their block, so that includes every one in a halt. The same rule for a lookup by reference has no test.

@@ -8,7 +8,7 @@ A model tester found it. **It is partly open.**
 
 **Fix.** A checkpoint skips a trusted header only if the ledger is at the genesis.
 
-**Cost.** A backup below `trusted_header` whose next block the store lacks is refused again. A restore into an empty directory works.
+**Cost.** A backup below `trusted_header` whose next block the store lacks is refused again. So is a restore into an empty directory, if the store has [a gap below that header](3660-trusted-header-above-a-gap-blocks-restore.md).
 
 **Open.** Without an unreached `trusted_header`, the checkpoint is still not compared with the head. The checkpoint's `ancestors/` could decide that. This was not tried.
 
