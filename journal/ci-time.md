@@ -127,3 +127,4 @@ So the tests were repeated instead of stalled, on a machine that builds overload
 
 Readiness and submissions now also fail while over 32 heights are unindexed, which a burst of short blocks can cause. A model found the resulting races by reading. So the API's fixture waits for its indexer,
 the harness repeats a submission after that one refusal, and four tests no longer read readiness a second time, or only once. `test_cutoff_above_unreadable_block.py` halts the chain while its node restarts, so that the peers prune nothing that it needs.
+Another model read those changes. It found each as strict for its bug, but the repeated submission and one wait for readiness allow more time than before.
